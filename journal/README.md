@@ -15,6 +15,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Leaning towards LRU](leaning-towards-lru.md)
 - [How an evicted block reaches storage RAM](population.md)
 - [A block that another node holds](sharing.md)
+- [Reading a hot block while its node writes it](late-recall.md)
 - [The buffer pool: hits without a lock](buffer-pool.md)
 - [Reading ahead](read-ahead.md)
 - [RAM between lanes](ram-between-lanes.md)
@@ -51,6 +52,9 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Five coordinators](five-coordinators.md)
 - [The coordinators' positions](coordinators-positions.md)
 - [A loop for notes](a-loop-for-notes.md)
+- [Gatherers](gatherers.md)
+- [A killed coordinator goes on from its own disk](watermarks.md)
+- [Edits, not lists](edits-not-lists.md)
 - [One owner for the witness](one-owner-for-the-witness.md)
 - [Restoring the coordinators](restores.md)
 - [Telling a stopped server from one that is cut off](declaring-a-server-lost.md)
@@ -61,6 +65,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [What a RAM hit costs its server](ram-hits.md)
 - [A node's side of a miss](a-nodes-side-of-a-miss.md)
 - [What a node's core is spent on](node-cpu.md)
+- [What is left of a node's time at the peak](the-nodes-profile-at-the-peak.md)
 - [Lanes in a node](node-lanes.md)
 - [Who does a node's I/O](caller-driven-io.md)
 - [Lanes in a server's rules](server-lanes.md)
@@ -68,6 +73,8 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [One thread for several lanes](lanes-share-a-thread.md)
 - [How an event loop waits](polling.md)
 - [Reads first](reads-first.md)
+- [A lane's pauses: the tick, the census and tools](a-lanes-pauses.md)
+- [What a hit and a write cost a lane](a-lanes-cpu.md)
 - [Holding the Larkspur peak on one machine](peak-load.md)
 - [Why 0.2.0 was faster at the peak](the-peaks-tail.md)
 - [One kind of connection](connections.md)
@@ -85,6 +92,11 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [A pair does not wait for the seal](a-pair-does-not-wait-for-the-seal.md)
 - [How fast a write can be on one shared disk](a-writes-floor.md)
 - [Who submits a commit or a flash read](cheaper-commits.md)
+- [The seal beside the witness](the-seal-beside-the-witness.md)
+- [Several commits in flight](commits-in-flight.md)
+- [Notes and witness flushes in flight](notes-in-flight.md)
+- [Heads of 4 KiB](short-heads.md)
+- [A write's hops](a-writes-hops.md)
 - [Hot rows](hot-rows.md)
 - [One line for a hot block](one-line-for-a-hot-block.md)
 - [A node's writes kept passing its update](writes-that-pass-an-update.md)
@@ -137,6 +149,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Running it from the manual](operating.md)
 - [Upgrades without a stop](upgrades-without-a-stop.md)
 - [An export of one moment, and an import that is whole or closed](export-and-import.md)
+- [A snapshot keeps each old block by an ordinary write](snapshots.md)
 - [Metrics without touching the data path](metrics.md)
 - [Authentication](authentication.md)
 - [What one credential can make a process hold](caller-budgets.md)
@@ -152,9 +165,11 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [PostgreSQL: telling an instance from its copies, before it attaches](postgresql-copies.md)
 - [Files that are lost under a running PostgreSQL](postgresql-lost-files.md)
 - [PostgreSQL's waits for the volume can end](postgresql-waits.md)
+- [PostgreSQL without full-page writes](postgresql-without-full-pages.md)
 - [SQLite across nodes](sqlite.md)
 - [SQLite as a plain VFS](sqlite-plain-vfs.md)
 - [The interfaces, and fewer writes for an SQLite commit](fewer-writes-for-a-commit.md)
+- [SQLite commits in two writes](sqlite-commits-in-two-writes.md)
 - [The NBD gateway: one thread for each connection, and patches that travel together](nbd.md)
 - [NBD for disks and file systems](nbd-for-disks.md)
 - [Long reads through the NBD gateway](nbd-long-runs.md)
