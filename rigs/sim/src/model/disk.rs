@@ -60,6 +60,7 @@ pub struct SimDisk {
     pub full: bool,
     pub lacks_barriers: bool,
     pub keeps_barriers: bool,
+    pub may_hold_snapshots: bool,
     pub unreliability: Unreliability,
     /// Those that it has stored since it began to fail new blocks.
     pub new_blocks: BTreeSet<BlockAddr>,
@@ -125,7 +126,7 @@ pub struct SimDisk {
     /// The tags of reads that the host has yet to schedule.
     pub new_reads: Vec<(LaneId, u64)>,
     /// The writes staged since their shard's history was last replaced.
-    applied: FxHashMap<(ShardId, VolumeId, Stamp), Version>,
+    applied: FxHashMap<(ShardId, Option<VolumeId>, Stamp), Version>,
     /// The first misuse, for the host to report.
     pub verdict: Option<Verdict>,
 }
@@ -238,6 +239,7 @@ impl SimDisk {
             unsealed: std::mem::take(&mut self.unsealed),
             new_blocks: std::mem::take(&mut self.new_blocks),
             keeps_barriers: self.keeps_barriers,
+            may_hold_snapshots: self.may_hold_snapshots,
             full,
             torn,
             unnoted,
@@ -281,7 +283,7 @@ impl SimDisk {
             // A write that is undone may be applied again.
             let old = self.visible.shard(shard).cell(addr);
             if let Some(stamp) = old.stamp.filter(|_| cell.version < old.version) {
-                self.applied.remove(&(shard, addr.volume(), stamp));
+                self.applied.remove(&(shard, self.scope_of(addr), stamp));
                 // A missing version has the stamp of another version than its own.
                 self.applied.retain(|key, version| (key.0, *version) != (shard, old.version));
             }
@@ -349,14 +351,14 @@ impl SimDisk {
         }
     }
 
-    /// A snapshot keeps the same bytes under an id of its own.
-    fn note_applied(
-        &mut self,
-        shard: ShardId,
-        volume: VolumeId,
-        Cell { version, stamp, .. }: Cell,
-    ) {
-        let earlier = stamp.and_then(|stamp| self.applied.insert((shard, volume, stamp), version));
+    /// A write is applied once in a shard, except that a snapshot keeps its bytes under another id.
+    fn scope_of(&self, addr: BlockAddr) -> Option<VolumeId> {
+        self.may_hold_snapshots.then(|| addr.volume())
+    }
+
+    fn note_applied(&mut self, shard: ShardId, addr: BlockAddr, Cell { version, stamp, .. }: Cell) {
+        let scope = self.scope_of(addr);
+        let earlier = stamp.and_then(|stamp| self.applied.insert((shard, scope, stamp), version));
         self.judge(ensure(earlier.is_none(), Promise::Once, || {
             format!("{stamp:?} is applied at {earlier:?} and again at {version:?}")
         }));

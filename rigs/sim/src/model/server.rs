@@ -6,6 +6,7 @@ use onecopy_map_rules::runs::Run;
 use onecopy_protocol::guard::Guard;
 use onecopy_server_rules::disk::{RecordId, Synced};
 use onecopy_wire::inspect::{Answer, Query};
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::{BlockAddr, Incarnation, Member, ServerId, Time};
 
 use super::disk::SimDisk;
@@ -124,6 +125,7 @@ impl ServerHost {
         let image = &mut self.disk.durable;
         image.needs_rereading |= !image.cells().is_empty() && Guard::OldDiskIsReread.holds();
         self.disk.favoured = world.config.has_flash_cache.then(Vec::new);
+        self.disk.may_hold_snapshots = world.config.volume_blocks <= Snapshot::MAX_BLOCKS;
         let since = Some(world.timeline.now().0);
         let run = Run { since, ..Run::starting(me, self.address.clone()) };
         self.process = Some(ServerProcess::start(world, &mut self.disk, (self.host, run), count));

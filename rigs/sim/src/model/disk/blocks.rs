@@ -49,7 +49,7 @@ impl DiskBlocks for SimDisk {
                 let cell = Cell::of(version, content);
                 let damaged = || format!("{version:?} is stored damaged");
                 self.judge(ensure(cell.is_good(), Promise::Saved, damaged));
-                self.note_applied(shard, addr.volume(), cell);
+                self.note_applied(shard, addr, cell);
                 (Record::Write { addr, version, id, content: None }, Some((addr, cell)))
             }
             Record::Copy { addr, version, content } => {
