@@ -80,3 +80,18 @@ The last three workloads ran at `--depth 32`, with 8 MiB in each server. In the 
 - `chaos` and `chaos --mixed full`, with 14 faults each. The latter had 18,461 writes of unknown outcome, and 8,764 final reads.
 - `bench` of this build against servers of 5f34b55b, and the reverse, with no wrong answer.
 - `tests/late_writes/kept_frames.rs` drops futures and queues, and lets time run out, on real processes.
+
+## A second check
+
+Someone who had not written it read the code for a way in, and then tried real processes. A read was stale if it gave an older version than any call that had returned before it began.
+A write was late if anybody ever read it, though its node had given it up and then read an earlier one.
+
+| load | faults | result |
+|---|---|---|
+| One to three futures of a hot block, of which the last or all are dropped after up to 1.5 ms | 12 kills, freezes and stops of servers, with an audit under load after each | 13,900 drops, 12,687 of them over a readable frame. No stale read, late write or second copy. |
+| The same, with a node that is not told of a drop | the same | 6,277 late writes, so the check can see them. |
+| Three processes of the C library, for 60 s. A third of the writes have 0.3 to 100 ms, and two nodes write one block | The writer frozen for up to 2.5 s, 11 times, and 12 faults of servers or coordinators | About 120,000 reads passed their node's write, and 6,938 writes ran out of time. None was stale or late. |
+| That for 45 s each: the second writer with 0.5.0's library; the first with it; and the new library on 0.5.0's servers | the same kinds | None stale or late. |
+
+SQLite's writes are conditional, PostgreSQL's are an engine's, and the gateway's are tied, so none of our own callers can read under its write.
+The simulator used to tell no node that a caller had left. One node in each run is still not told, so that check is as strict as it was.

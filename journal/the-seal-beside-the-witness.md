@@ -80,3 +80,8 @@ One `quick` build on 32 idle cores of an AMD EPYC, with a switch for the early n
 
 So a write is one flush shorter, and a hit moves only within the noise. Under load with flushes of 500 µs, a note then still waited 490 µs for the answer to the one before, and 410 for a coordinator's flush to end.
 [The hops](a-writes-hops.md) are the rest.
+
+## A test that raced
+
+The test on real processes first copied each disk between its flush and its seal, with flushes of 60 ms. On a busy machine it missed that moment in 5 runs of 20.
+It now lets the write end, and puts the later heads back. It fails with `disk-behind` if the start asks no floor, and also if the survey may write.
