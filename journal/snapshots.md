@@ -73,6 +73,26 @@ Deleting a snapshot of 128 MiB took 1.4 s, and no write meanwhile over 16 ms.
 | A hidden chain grows | `snapshots_that_come_and_go_…` |
 | Half a snapshot is taken for whole | `a_snapshot_whose_command_was_killed_…` |
 
+## Tried against it
+
+A second tester put four servers under three NBD writers, a quarter of whose writes were zeros. Meanwhile snapshots were taken, exported, read over NBD and deleted in random order, the volume shrank and grew, and some commands were killed.
+Each snapshot had to hold a prefix of each writer's writes, from between its command's start and end, and never to change. Each writer also read the live volume back.
+
+| faults, one after another | writes | snapshots | read in full |
+|---|---|---|---|
+| kills, freezes, all at once, full disks | 8,858 | 22 | 125 |
+| kills, stops, emptied directories, drains | 55,454 | 85 | 318 |
+| old directories, coordinators, freezes, all at once, full disks | 68,706 | 149 | 457 |
+| 72 freezes | 66,445 | 94 | 307 |
+| 3,720 blocks rotting on one server, kills, freezes | 23,292 | 47 | 143 |
+| with two tiers, compression and encryption: kills, emptied directories, drains, full disks | 15,459 | 36 | 117 |
+
+No snapshot and no read of the volume was wrong, and each run ended with a clean `audit`. An export whose snapshot was deleted meanwhile failed, and said so.
+One more run ended early, as a server vanished about when it was frozen. Neither its log nor the kernel's has a word on it, and its exit status was not kept. The third and fourth rows tried for that again, in vain.
+
+- 0.5.0's tools cannot delete a volume that has snapshots, but they cannot read the refusal either, and blame the coordinators. No refusal that they know would be true, so the documentation says it.
+- The simulator's check that a write is applied once had been loosened to once in each volume, for every run. It is as it was again wherever no snapshot can be taken.
+
 ## What can follow
 
 A block's changes since a snapshot are its versions above the cut, so an increment needs only a listing that shows discards, and the cuts. A rollback writes those blocks forward. A thin clone reads its unwritten blocks as a snapshot's reader does.
