@@ -19,6 +19,23 @@ None gave a wrong answer. Four of PostgreSQL's files and two rounds of lost host
 **It stays on by default.** The extension cannot know where its WAL will be replayed. An archive may be restored on local files years later, and a power cut in that recovery would tear a page in silence.
 Turning it off in the tests that lose hosts would have cost no time, but left the default untested there.
 
+## What it gains
+
+`compare.py --arms local on lean --seconds 2 --sync-us 500` ran three times on a quiet machine of 32 cores, with a `quick` build of b0d28d23. Cells are transactions a second.
+
+| clients | 1 | 8 | 64 |
+|---|--:|--:|--:|
+| local disk | 693, 724, 708 | 3,385, 3,553, 3,490 | 9,556, 9,570, 9,507 |
+| a volume | 390, 437, 437 | 1,921, 1,873, 1,909 | 3,925, 4,103, 4,156 |
+| without full pages | 369, 389, 459 | 2,035, 2,085, 2,088 | 4,124, 4,249, 4,320 |
+| the median share of local, with and without | 0.60, 0.54 | 0.55, 0.60 | 0.43, 0.44 |
+| the goals | 0.45, 0.45 | 0.55, 0.65 | 0.75, 0.85 |
+
+So it gains a tenth at 8 clients, 4% at 64 and nothing at one, which is less than in the trial. The goals at 64 are **missed**. They came from six cores, where the local disk's run was short of CPU and made 4,425.
+With cores to spare, commits wait for each other's rows, so the share is about one flush over two and their hops.
+
+In the same runs, 64 read-only clients made 0.81 to 0.83 of the local disk's rate, at 203 to 208 µs of CPU a transaction against 144 to 157. That is about 34 µs a miss more than a direct read from tmpfs.
+
 ## What is left in a miss
 
 The goal was 1.5 times a direct read's CPU time, which is 25 µs beyond the page cache's where a miss took 43. It is **missed**, and nothing was changed.

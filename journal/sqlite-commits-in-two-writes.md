@@ -41,6 +41,8 @@ Any other change of its entry first puts them in place. That one rule covers an 
 ## What it gains
 
 On three cores of a busy machine, in two runs each of `rigs/compare/sqlite.py` with a development build, one row's commit went from 20.2 and 20.5 ms to 6.9 and 7.0. A file took 3.0.
+That includes the faster single write, which came at the same time. A point query took 0.033 and 0.039 ms before, and 0.038 and 0.041 after.
+On a quiet machine 6a869d82 took 14.4, 14.7 and 14.5 ms, so the goal there is 4.8. The new commit has yet to be timed there.
 
 ## What it costs
 
