@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use onecopy_protocol::meter::Jobs;
 use onecopy_server_rules::disk::{Commits, Loaded, Queueing, SUSPECT_AFTER, Service};
-use onecopy_wire::{Block, BlockAddr, Content, LaneId, Time};
+use onecopy_wire::{Block, BlockAddr, Content, LaneId, Time, Version};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::SimDisk;
@@ -42,6 +42,9 @@ pub struct ReadMeter {
     pub failed_checks: u64,
     /// For each lane, its failed reads of blocks that were not known to be damaged, since a good one.
     pub(super) failures_in_a_row: FxHashMap<LaneId, u32>,
+    /// The open reads of copies that a write has replaced.
+    pub(super) kept_reads: FxHashSet<(LaneId, u64)>,
+    failed_kept: FxHashSet<(BlockAddr, Version)>,
 }
 
 impl SimDisk {
@@ -133,12 +136,16 @@ impl SimDisk {
         let fails = has_slot
             && (dice.chance(self.unreliability.fails_reads)
                 || !is_probe && self.unreliability.fails_block(dice, is_new));
+        // A kept copy has no flaw to show that it has failed before, and one bad copy is no verdict.
+        let is_known = self.read_meter.kept_reads.remove(&tag)
+            && fails
+            && !self.read_meter.failed_kept.insert((addr, cell.version));
         self.failed_reads.extend(fails.then_some((addr, cell.version)));
         let is_unreadable = fails || has_slot && cell.harm == Some(Harm::BadSector);
         if has_slot && !is_probe && (is_spare || cell.condition.flaw.is_none()) {
             let count = self.read_meter.failures_in_a_row.entry(tag.0).or_default();
             let is_good = !is_unreadable && (is_new || self.unreliability.fails_new_blocks == 0.0);
-            *count = if is_good { 0 } else { *count + u32::from(fails) };
+            *count = if is_good { 0 } else { *count + u32::from(fails && !is_known) };
         }
         Read { addr, cell, is_unreadable, bytes: cell.checked_bytes() }
     }

@@ -27,6 +27,7 @@ impl DiskRepair for SimDisk {
     }
 
     fn read_replaced(&mut self, shard: ShardId, addr: BlockAddr, version: Version, tag: u64) {
+        self.read_meter.kept_reads.insert((self.lane, tag));
         self.start_read(addr, self.find_replaced(shard, addr, version).expect("it is kept"), tag);
     }
 
