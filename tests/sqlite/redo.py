@@ -64,7 +64,7 @@ def read() -> None:
 def await_attempts(count: int) -> None:
     goal = attempts.value + count
     while attempts.value < goal:
-        assert writer.is_alive()
+        assert writer.is_alive(), writer.exitcode
         time.sleep(0.001)
 
 
