@@ -48,6 +48,14 @@ Both go by what coordinators told each other already. There is no new message an
 
 With one of three dead, three kills in a row held writes for 0.9, 1.3 and 1.2 s, and reads for 0.2 s at most. That is one run of a debug build on a busy host. Before, they waited until the dead one returned.
 
+## An independent test
+
+`kills_beside_a_dead_coordinator.py` ran on real processes, under writes and new volumes, with several witness flushes in flight, and once with gatherers.
+
+- Nineteen kills and orderly stops, of either survivor, held no call for over 2.7 s on a busy host.
+- With only `positions` set back, or only `map.log`, no write passed until the third was back. No answer was wrong.
+- A second kill or stop within 0.9 s of a start ended service in 2 of 23 rounds. One was [1432](bugs/1432-a-dead-process-still-had-the-segment.md), and the other fits the gap named below.
+
 ## Left
 
 It waits as before after a reboot, in a new container, if the third has been killed too, or if it is killed again between being vetted and storing its log, which takes two syncs.

@@ -7,8 +7,8 @@ use std::mem::MaybeUninit;
 use std::ops::Deref;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::time::{Duration, SystemTime};
-use std::{io, ptr, slice};
+use std::time::{Duration, Instant, SystemTime};
+use std::{io, ptr, slice, thread};
 
 /// A page costs nothing until it is written.
 const WORDS: usize = 32_749;
@@ -20,6 +20,8 @@ const MODE: c_int = 0o600;
 const LONGEST_ORPHANED: Duration = Duration::from_secs(24 * 3600);
 /// So are all but so many of the newest, as a host allows only 4,096 segments for all programs.
 const MOST_ORPHANS: usize = 256;
+/// How long a start waits for another holder to go.
+const LONGEST_EXIT: Duration = Duration::from_secs(2);
 /// The commands of `shmctl` that list segments.
 const SHM_STAT: c_int = 13;
 const SHM_INFO: c_int = 14;
@@ -36,7 +38,7 @@ unsafe impl Send for Segment {}
 unsafe impl Sync for Segment {}
 
 impl Segment {
-    /// Fails if another process has it. Also removes this user's old orphans.
+    /// Fails if another process keeps it. Also removes this user's old orphans.
     pub fn claim(key: u32) -> io::Result<Self> {
         // Zero asks for a segment that no key leads to.
         let key = key.max(1) as libc::key_t;
@@ -48,7 +50,7 @@ impl Segment {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => get(0)?,
             made => made?,
         };
-        let segment = Self::attach_alone(id)?;
+        let segment = Self::await_alone(id)?;
         if is_new {
             segment.magic().store(MAGIC, SeqCst);
         }
@@ -60,6 +62,21 @@ impl Segment {
     pub fn remove(&self) {
         // SAFETY: this command reads no buffer.
         unsafe { libc::shmctl(self.id, libc::IPC_RMID, ptr::null_mut()) };
+    }
+
+    /// The kernel may free a dead process's memory a moment after it has reported the death.
+    fn await_alone(id: c_int) -> io::Result<Self> {
+        let deadline = Instant::now() + LONGEST_EXIT;
+        loop {
+            match Self::attach_alone(id) {
+                Err(it)
+                    if it.kind() == io::ErrorKind::ResourceBusy && Instant::now() < deadline =>
+                {
+                    thread::sleep(Duration::from_millis(10));
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     fn attach_alone(id: c_int) -> io::Result<Self> {
@@ -74,7 +91,9 @@ impl Segment {
         let segment = Self { id, start: start.cast() };
         // Of two that attach at once, at least one sees the other.
         let is_alone = describe(id, libc::IPC_STAT)?.1.shm_nattch == 1;
-        is_alone.then_some(segment).ok_or_else(|| io::Error::other("another process has it"))
+        is_alone
+            .then_some(segment)
+            .ok_or_else(|| io::Error::new(io::ErrorKind::ResourceBusy, "another process has it"))
     }
 
     fn is_marked(&self) -> bool {
@@ -158,6 +177,20 @@ mod tests {
             next.remove();
             assert_eq!(next[WORDS - 1].load(SeqCst), left);
         }
+    }
+
+    #[test]
+    fn a_holder_that_is_about_to_go_is_waited_for() {
+        let key = any_key();
+        let first = Segment::claim(key).unwrap();
+        first[0].store(7, SeqCst);
+        thread::spawn(move || {
+            thread::sleep(Duration::from_millis(50));
+            drop(first);
+        });
+        let next = Segment::claim(key).unwrap();
+        next.remove();
+        assert_eq!(next[0].load(SeqCst), 7);
     }
 
     #[test]
