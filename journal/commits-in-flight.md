@@ -53,7 +53,7 @@ At rest it then notices any loss of heads that costs a write, as before. For 30 
 The first eight answers, and the empty commits at rest, were each taken out in turn. The random cuts noticed three. They missed even the zeros that the first trial had died of, as their store never outgrew its first 2 MiB.
 So the other six have tests of their own, and now each of the nine fails a test.
 
-On real processes, two servers were made to overlap always, on a file system whose flushes take up to 3 ms and cover only the writes before them. In 50 rounds of power cuts under load, with and without a flash cache, no block was lost and no store needed a salvage.
+On real processes, two servers were made to overlap always, on a file system whose flushes take up to 3 ms and cover only the writes before them. In 48 rounds of power cuts under load, with and without a flash cache, no block was lost and no store needed a salvage.
 
 ## What it gains
 
