@@ -49,3 +49,20 @@ On a quiet machine 6a869d82 took 14.4, 14.7 and 14.5 ms, so the goal there is 4.
 - A process that exits without closing, just after such a commit, keeps readers out for 3 s. Before, it kept only writers out.
 - The first read after a run of commits may wait for two writes, which the commit has saved.
 - A writer that shares its database gains nothing.
+
+## An independent test
+
+A lone writer added a random token to a ledger in each commit, and noted whether `COMMIT` had succeeded. It mixed in savepoints, rollbacks, open cursors, `VACUUM`, mapped pages, a tiny cache and all three journal modes.
+Four runs of 100 s or more had pages of 1 to 64 KiB, each kind of auto-vacuum, and in two a volume so small that the ring came round. Read-only connections checked the sums and the structure throughout.
+
+| fault, about every 5 s | |
+|---|---|
+| The writer is killed or frozen, also while a server is frozen | In 27 of 45 such faults its commit was unfinished. |
+| Its successor is frozen at about the moment that it takes over, and a third goes on | |
+| The volume grows, which moves the ring | |
+| A snapshot of the volume is read, or exported, imported and grown | |
+| A connection of this build, of 0.5.0 or of 0.4.0 commits in between | The older ones ran in two of the runs. |
+
+All 5,023 confirmed commits were there, none of the 169 that failed or were rolled back, and no reader saw a mixture or an old count. A reading of the code found no way in either.
+
+A read-only connection of an older release is never seen, so the writer goes on committing this way. It failed 69% and 45% of its transactions with "layout 3", and gave right answers in the rest. `upgrade finalize` does not name such a program.

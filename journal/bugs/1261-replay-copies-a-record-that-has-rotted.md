@@ -20,3 +20,6 @@
 | Seal a whole page as it is read | What follows its last whole record may rightly change, and so may a segment's padding. |
 
 **Left.** A timeline's first file begins with a copy of its parent's WAL, and recovery reads none of that before the point where it has come to. The volume takes that part as the file has it, as a local disk would.
+
+**An independent test.** The receiver's half had no test. `pg_received_wal_rots_before_it_is_stored.py` spoils a streamed record while the agent is frozen. The standby restarts, receives it again, and has every row after a rebuild. With 0.5.0's build it never got past that record.
+The seals gave no false alarm in 25 rounds that killed the primary, the receiver, the standby or its host under records of 18 MB and switches of the segment, some of which the primary then overwrote.
