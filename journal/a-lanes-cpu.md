@@ -37,7 +37,7 @@ So each use of the RAM now prefetches a part of the batch's next block. These to
 | CPU for a hit, median, ns | 6,527 | 6,486 | **6,196** | 6,470 |
 | lowest quartile | 5,940 | 5,869 | **5,717** | 5,985 |
 
-That is 4 to 5%. It needs a batch, so it gives nothing at the peak or at a twelfth, where a request comes alone.
+That is 4 to 5%. On a Zen 3, three such runs gave 8,718 to 8,515, 8,064 to 7,947 and 8,024 to 8,039, so 2% at most. It needs a batch, so it gives nothing at the peak or at a twelfth, where a request comes alone.
 
 ### Not kept
 
@@ -59,6 +59,24 @@ Here the two releases' own binaries have the same profile, and we could not make
 | 24 callers on 4 cores: CPU for a hit | 19.5 | 18.1 |
 
 The second and third rows pointed at the node, which was a wrong guess. In a calmer minute 0.5.0 did 107,000 under its own `bench` and 106,000 under the older one.
+
+On 32 cores of a Zen 3 it does show. These are guided builds with thin LTO, in turn, under `goal one-server --duration 1500ms`, in thousands of hits a second. "Now" has stale counts, and the trial's four sizes of a part.
+
+| | 0.4.0 | 0.5.0 | now | memcached |
+|---|---|---|---|---|
+| one lane | 126, 131, 132 | 100, 110, 109 | 107, 107, 115 | 115, 104, 93 |
+| a node's µs for a read, there | 11.4, 11.4, 11.1 | 12.5, 12.6, 12.5 | 12.5, 12.9, 12.8 | |
+| eight lanes | 685, 647, 642 | 650, 587, 621 | 645, 595, 617 | 304, 308, 298 |
+| one lane under `perf`, for 4 s, begun 1.5 s later: one run | 112 | 116 | 106 | |
+| there, the share outside the kernel and the C library | 27% | 29% | 32% | |
+
+**So the loss is real there, and we have not found its cause.** Both goals are missed: one lane does 1.0 times memcached, and eight do 2.0.
+
+- It is not more system calls: each build made one send, one receive and one wake-up for 16 to 18 hits.
+- Stale counts explain two points at most, by the last row. 0.5.0's profile does have more functions that were not inlined.
+- The nodes lose a tenth too, and the longer runs under `perf` lost nothing. So we would next plot the rate against the time since the second server stopped, and pin the lane to each core in turn.
+
+On that processor the kernel's copy into a socket is 11 to 13% of the lane, against 3% on the Xeon, and waking the callers is 12%.
 
 ## The peak
 
