@@ -150,12 +150,16 @@ impl Witness {
     }
 
     /// What has risen since the last flush began, or all if the file has no room to add that.
-    /// `None` if the disk lacks nothing.
+    /// `None` if the disk lacks nothing, or if this flush has to wait for those under way. Another
+    /// thread may have taken notes since [`Self::may_flush_beside`].
     pub fn begin_flush(&mut self, has_room: impl FnOnce(&Positions) -> bool) -> Option<Flush> {
-        let (has_news, risen) = (self.has_news(), std::mem::take(&mut self.unflushed));
-        let is_whole = std::mem::take(&mut self.is_whole_due) || has_news && !has_room(&risen);
-        let is_alone = self.flushes == 0;
-        assert!(is_alone || !is_whole && !self.is_whole_under_way, "a whole flush is alone");
+        let has_news = self.has_news();
+        let is_whole = self.is_whole_due || has_news && !has_room(&self.unflushed);
+        if self.flushes > 0 && (is_whole || self.is_whole_under_way) {
+            return None;
+        }
+        let risen = std::mem::take(&mut self.unflushed);
+        self.is_whole_due = false;
         (self.is_whole_under_way, self.left_since) = (is_whole, None);
         self.flushes += usize::from(is_whole || has_news);
         let positions = if is_whole { self.known.clone() } else { risen };

@@ -459,3 +459,20 @@ fn flushes_end_in_any_order_and_none_begins_beside_a_whole_one() {
     set.0[0].1.finish_flush(whole);
     assert!(set.0[0].1.may_flush_beside(|_| true));
 }
+
+#[test]
+fn a_flush_that_has_outgrown_its_room_since_it_was_let_begin_waits_and_loses_nothing() {
+    let mut set = Set::in_terms([1; 3]);
+    set.take(0, &note(1, 7, 7));
+    let first = set.0[0].1.begin_flush(|_| true).unwrap();
+    set.take(0, &note(1, 8, 8));
+    assert!(set.0[0].1.may_flush_beside(|_| true));
+    let late = set.take(0, &note(1, 9, 9)).unwrap();
+    let witness = &mut set.0[0].1;
+    assert!(witness.begin_flush(|_| false).is_none());
+    witness.finish_flush(first);
+    let whole = witness.begin_flush(|_| false).unwrap();
+    assert!(whole.is_whole && !witness.has_flushed(&late));
+    witness.finish_flush(whole);
+    assert!(witness.has_flushed(&late));
+}
