@@ -86,6 +86,7 @@ Each snapshot had to hold a prefix of each writer's writes, from between its com
 | 72 freezes | 66,445 | 94 | 307 |
 | 3,720 blocks rotting on one server, kills, freezes | 23,292 | 47 | 143 |
 | with two tiers, compression and encryption: kills, emptied directories, drains, full disks | 15,459 | 36 | 117 |
+| on a later build: kills, all at once, old directories, coordinators, freezes, rot, a full disk | 14,506 | 34 | 94 |
 
 No snapshot and no read of the volume was wrong, and each run ended with a clean `audit`. An export whose snapshot was deleted meanwhile failed, and said so.
 One more run ended early, as a server vanished about when it was frozen. Neither its log nor the kernel's has a word on it, and its exit status was not kept. The third and fourth rows tried for that again, in vain.
