@@ -33,7 +33,7 @@ struct Sent {
 
 impl Window {
     pub fn has_room(&self) -> bool {
-        (onecopy_protocol::timing::knob('u') || self.open.len() <= self.width && self.width > 0) && !onecopy_protocol::timing::knob('w')
+        self.open.len() <= self.width && self.width > 0
     }
 
     /// One that leaves though there is no room takes the place of the oldest, which is late or lost.
