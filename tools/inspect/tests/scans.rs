@@ -225,16 +225,17 @@ fn status_waits_for_the_end_of_a_hand_over() {
 fn a_long_audit_dials_no_more_than_it_asks_at_once() {
     let fake = Fake::start(3, 2, 60_000);
     assert!(audit(&fake.file).is_clean());
-    // Its widest step compares the disks of 3 pairs, in 4 streams each.
-    assert!(fake.change(|world| world.dials) <= 24);
+    // Its widest step compares the disks of 3 pairs, in 4 streams each. A slow dial is also
+    // tried through both other servers.
+    assert!(fake.change(|world| world.dials) <= 24 * 3);
 }
 
 #[test]
 fn a_watch_dials_once_and_believes_no_server_that_has_been_revoked_since() {
     let (mut fake, watch) = (Fake::start(3, 1, 0), Watch::default());
     let answering = |fake: &Fake| watch.servers(&fake.file).iter().flat_map(|it| it.pid).count();
-    assert_eq!([(); 3].map(|()| answering(&fake)), [3; 3]);
-    assert_eq!(fake.change(|world| world.dials), 3);
+    assert_eq!([(); 10].map(|()| answering(&fake)), [3; 10]);
+    assert!(fake.change(|world| world.dials) <= 3 * 3, "one dial each, by three ways at most");
 
     let credential = fake.file.credential_of(Role::Server(ServerId(1))).unwrap();
     fake.file.revoked.insert(credential.serial());
