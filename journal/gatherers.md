@@ -72,6 +72,25 @@ Single runs of `quick` builds, with 1204's script. The rows without gatherers ar
 A debug build of 150 servers fills four cores, and its calls failed there. So `flat` is not among the listed cases.
 With 12 servers, the longest call took 0.73 s when a gatherer froze, 0.34 when it was killed, 0.01 when its second was, and 0.77 when both froze with their domain.
 
+## Tested apart from its author
+
+Debug builds of six servers in two groups ran under checked load, on five busy cores. The scripted faults had flushes of 2 ms, slow enough for several in flight, and nodes with 0.5.0's library.
+
+| tried | seen |
+|---|---|
+| A rolling upgrade from 0.5.0, and a finalize | No error, and the longest call took 0.75 s. Notes began to be gathered with the finalize |
+| Two coordinators frozen, and then killed | From 0.2 s after that, no write was acknowledged until they returned |
+| Two frozen under reads alone | No read was answered a lease later |
+| A gatherer frozen 14 times, for 0.1 to 0.6 s | No error; 0.6 s |
+| It and all coordinators killed at once, twice | No error; 1.3 s |
+| Its credential revoked while it runs | No error; 0.4 s. Neither it nor a revoked member kept a connection |
+| `chaos` with gatherers: 12 cuts, stalls, old disks and restarts | Every check held |
+| The first 16 faults of `chaos`'s 50 kinds | Every check held but recovery, which an interrupted run leaves unchecked |
+
+No answer was wrong. Reading the code found [1451](bugs/1451-a-flush-outgrew-its-room.md). A primary that is cut from the coordinators alone, and power cuts, were not staged on real processes.
+
+The scenarios that were parted by version are as strict as before. Two are weaker: `hands_back_late` now runs only in version 6, and one form of seed 9000004537 became the expected failure of [1430](bugs/1430-two-relays-in-a-row.md).
+
 ## Left
 
 - A gatherer that is slow, but carries a lease in time, passes for a queue. Its group's writes are then slow, and it is kept.
