@@ -97,3 +97,16 @@ The writer that has ended a commit takes the next under the same hold of the loc
 On tmpfs the lanes commit by themselves. In a profile of `goal peak` on four cores, with long heads, the store's own code took a tenth of the lanes' time, reads included. Its `pwrite` calls took a twentieth, and `fdatasync` nothing.
 No function of a commit reached half a percent, while the sockets took nearly a quarter. [Short heads](short-heads.md) take two fifths off the bytes of those calls, and we left the rest.
 Mapping the heads into memory would save four calls for a write, but only on tmpfs, where nobody keeps data.
+
+## Tried against it
+
+The [power cuts of a second tester](the-seal-beside-the-witness.md#tried-against-it) lost nothing. FUSE lets one flush of a file run at a time, so there each flush slept first. A tenth of them or so then began beside another, and hundreds as the fourth.
+Sixteen cuts on a nearly full ext4 held as well. Then a single flush went wrong while another was under way:
+
+| it | the server | calls that failed |
+|---|---|---|
+| failed with `EIO` | exited, and said why | none |
+| failed with `ENOSPC` | went on | some 25 writes, as on a full disk |
+| hung | was reported as `disk-hung`, and its partners went on | none |
+
+A power cut followed each, and no block was lost. `EIO` or `ENOSPC` ended a coordinator, and the others went on.

@@ -10,7 +10,7 @@ Whatever gave a snapshot had to leave the RAM hit and the miss alone, and to be 
 | A chain of layers: writes go to the top one, and a read takes the newest version in the stack | No copy on a write | Every miss walks the chain, in nine places. Deleting the oldest always needs a merge, which is a second replication protocol, as its copies have no position. The live volume depends on the chain, so a restore without it gives fragments. A commit of the coordinators lies inside the hold. Only read, not built |
 | Extend the store's replaced versions | The old slot is still there | They are in no digest, no resync sends them, and each release scans them. Only read |
 | **A hidden id that gets each old block just before its first overwrite** | The store, the mirror, the witness and old libraries do not change | It won. It costs a read and a second block for each first write |
-| The same, and each disk hands the old slot over | No read and no second block | It needs a new record in the store and both tiers. Not built: the copy is near enough to its goal, see below |
+| The same, and each disk hands the old slot over | No read and no second block | It needs a new record in the store and both tiers. Not built: the copy [meets its goal](#figures) |
 
 Before any code, a random model of the winner ran 50,000 seeds (8 million checks) with failovers, torn writes, stale lists, deposed primaries, abandoned tries and folds.
 Without each of nine clauses it failed within 221 seeds. Those clauses are now guards, or tests of the map's rules.
@@ -39,17 +39,17 @@ The primary keeps no state for a fold. The tool has the cursor, and asks for 64 
 ## Figures
 
 `cargo test --test snapshots -- --ignored --nocapture --test-threads 1` prints them: three servers as processes, a flush of 500 µs, a flash read of 250 µs. Two volumes take turns, one with no snapshot and one with 100.
-These are medians of three runs of a development build, on three cores of a machine that seven others compiled on. So only the ratios say much.
+These are from a `quick` build of e2547781 on 32 idle cores of an AMD EPYC. A cell is the median of one round in each of three runs.
 
 | µs, without / with snapshots | run 1 | run 2 | run 3 |
 |---|---|---|---|
-| RAM hit | 37 / 38 | 30 / 30 | 31 / 31 |
-| flash read | 426 / 426 | 393 / 400 | 365 / 362 |
-| a block's first write | 4,693 / 6,102 | 2,809 / 3,293 | 2,145 / 2,527 |
-| a later write | 4,595 / 4,499 | 2,335 / 2,349 | 2,079 / 2,094 |
+| RAM hit | 23 / 23 | 24 / 24 | 38 / 39 |
+| flash read | 296 / 302 | 314 / 320 | 316 / 300 |
+| a block's first write | 1,536 / 1,844 | 1,646 / 1,961 | 1,609 / 1,932 |
+| a later write | 1,537 / 1,548 | 1,597 / 1,606 | 1,653 / 1,644 |
 
-Under four writers, `snapshot create` took 51 to 55 ms, and at most 71. The slowest write meanwhile took 19 to 26 ms, and 19 to 23 ms beside `volume list`, so that machine cannot show the goal of 20.
-Deleting a snapshot of 128 MiB took 1.4 s, and no write meanwhile over 16 ms.
+So a first write takes 1.2 times as long as a plain one, and the goal was 1.25. The difference is one flash read, so with quicker flushes the ratio would be larger.
+Under four writers, `snapshot create` took 37 to 43 ms, and at most 53. No write meanwhile took over 14 ms, and the slowest beside `volume list` took as long. Deleting a snapshot of 128 MiB took 0.7 to 0.8 s, and no write meanwhile over 13 ms.
 
 ## Wrong guesses
 

@@ -85,3 +85,18 @@ So a write is one flush shorter, and a hit moves only within the noise. Under lo
 
 The test on real processes first copied each disk between its flush and its seal, with flushes of 60 ms. On a busy machine it missed that moment in 5 runs of 20.
 It now lets the write end, and puts the later heads back. It fails with `disk-behind` if the start asks no floor, and also if the survey may write.
+
+## Tried against it
+
+A second tester cut the power of two to four servers, and often of the coordinators too, under a node that checked every answer. All directories were on `powerfs`, which keeps, loses or tears each unsynced write.
+Each server's flush first slept for 10 to 80 ms. That widens the time between a flush and its seal, and lets [commits overlap](commits-in-flight.md#tried-against-it). A quarter of the starts lost their power again. After each round all blocks were read.
+
+| among 326 rounds | |
+|---|--:|
+| One disk, at times a lone one, flipped or lost a block, a page or a head just before the cut | 136 |
+| One disk was put back by up to 0.3 s | 11 |
+| Each process started as 0.5.0 or as this build, at random, until a `finalize` under load | 60 |
+| Snapshots were taken, deleted and compared, and a coordinator was down unless all had lost their power | 68 |
+
+No answer was wrong, no block was lost, and every shard came back. A start does not log that it has kept a commit, so how many rounds reached that is not known.
+In six more runs both disks were put back by up to 0.2 s, and the coordinators lost their power. Four times some shards refused as `disk-behind`, and none gave an old block.
