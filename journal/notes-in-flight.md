@@ -57,6 +57,8 @@ At the peak, in two such runs, the coordinators took 2.6 and 2.5 µs for a read,
 
 ## Tried and left out
 
+2854a70f has these behind `N_TRY`.
+
 - **No pacing.** It was quicker in all three runs at 500 µs, and in neither other setting. The peak, which the pacing is for, was not run without it.
 - **Coordinators that poll.** Their wake-up is the largest hop left on fast disks, and a trace of a write's hops gave 746 to 629 µs for polling alone. But it took 2.4 more cores for a twelfth, and was not run at the peak.
 - **Notes from another thread than the lane.** An earlier trial took a hit's p99 from 106 to 92 so. Here no gain for hits showed above the noise, and in two runs of three a write waited 200 to 400 µs longer at the witness.
