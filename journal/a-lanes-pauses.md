@@ -61,3 +61,8 @@ The peak shows no gain that we can claim, as its nodes' cores are full. Whatever
 
 The quiet p99 is 1.8 times the bare one, against a goal of 1.3. The median is already 1.5 times, and both tails are about three medians. So it is no longer pauses, but [the plain path](a-lanes-cpu.md) and the queue at the node's one thread.
 `status` by itself still shakes hands with each server's first thread, and `top` with the coordinators. Neither runs on a lane, but either may take a lane's core where none is spare.
+
+## An independent test
+
+Under writes, an audit stayed clean while a server froze for 2 s, twice. So did ten audits between the faults of a round of the promise check.
+Reading showed no way for a kept connection to pass one query's answer for another's, as those tools only ask in turn, and hang up after an error.

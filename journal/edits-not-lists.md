@@ -46,3 +46,6 @@ If that is 5,120 writers old, and this very attempt is cut off, its outcome is u
 
 **Tests.** `a_volume_costs_a_link_the_same_among_many_unless_its_library_is_older`, `a_move_reaches_only_its_own_servers_unless_those_are_unknown`,
 `only_an_older_idle_node_hears_of_a_floor_that_has_risen_far`, and the simulator's `an_idle_nodes_write_survives_a_failover_after_its_shard_has_forgotten_receipts`.
+
+**An independent test** made and deleted volumes under writes, through 19 restarts of the two coordinators that were left. No call failed, and no answer was wrong.
+The floors, the moves and the sockets' loans were only read, and that showed no way in.

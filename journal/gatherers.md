@@ -91,6 +91,8 @@ No answer was wrong. Reading the code found [1451](bugs/1451-a-flush-outgrew-its
 
 The scenarios that were parted by version are as strict as before. Two are weaker: `hands_back_late` now runs only in version 6, and one form of seed 9000004537 became the expected failure of [1430](bugs/1430-two-relays-in-a-row.md).
 
+Two rounds of the promise check, with groups of two, broke no promise. Four servers of 0.5.0 were upgraded under load, stayed direct, and gathered after `finalize`. No call took over 0.09 s in that step.
+
 ## Left
 
 - A gatherer that is slow, but carries a lease in time, passes for a queue. Its group's writes are then slow, and it is kept.

@@ -50,7 +50,7 @@ With one of three dead, three kills in a row held writes for 0.9, 1.3 and 1.2 s,
 
 ## An independent test
 
-`kills_beside_a_dead_coordinator.py` ran on real processes, under writes and new volumes, with several witness flushes in flight, and once with gatherers.
+It had real processes, one coordinator dead, writes, and volumes that came and went. Flushes took 1 ms, and one of its two runs had gatherers.
 
 - Nineteen kills and orderly stops, of either survivor, held no call for over 2.7 s on a busy host.
 - With only `positions` set back, or only `map.log`, no write passed until the third was back. No answer was wrong.
