@@ -37,3 +37,24 @@ just after its last write, and expected that write after an accepted loss. It no
 
 The simulator's audit has lost two excuses, and `check_lost_commits` is new. An idle server must be quiet in its first second. A migration may lose no misread block, where it could lose one.
 `the_tools_refuse_a_revoked_server` has its removed assertion back.
+
+## A second reading
+
+It covers what changed after the first, from 5f34b55b up to the window of notes. Its reader wrote none of these changes, and judged them by their diffs.
+
+| test | verdict |
+|---|---|
+| The store's tests of damage and power cuts | **Weaker, and mended.** All but two had moved to format 5, though a store writes format 4 until `upgrade finalize`. `before_finalize` runs 13 of them on that again, and they hold. |
+| Seed 9000004537, unbatched | **Weaker.** It became an expected failure, and the test was right: see [1430](bugs/1430-two-relays-in-a-row.md). |
+| The rests of `let_disks_note_their_commits` | Narrower, and rightly: the old tests demanded what 127 forbids. A kill with no rest is still tested, with `recover`. The rest is a sleep of 3 s and no condition, so a starved host can fail these tests, but cannot pass them wrongly. |
+| The test of `top` | As strict. It needs the lost block gone, by whichever means. |
+| 1203's script among the open bugs | Weaker in that the bound was not demanded. Its starved form now demands that. The plain form also demands that no call fails, and is still among the open bugs. |
+| 1204's `calls` | As strict as before for direct notes, and excuses only the leader that a hand-over names. The form that allows no election must hold again, with gatherers. `flat` is in no list, so nothing runs it. |
+| `only_copies.rs` excuses `Corrupt` around three reads | As strict. Each of those reads is then judged as a loss. |
+| `lone_disk_begins_to_spoil_writes.py`, `witness/tests.rs`, the simulator's disk, `security::memory` | As strict. The first would also pass if no write were acknowledged, as it always would. |
+| The simulator's checks after 1450, 1431 and seed 20548 | The old checks were wrong, as their entries argue, and each excuse is as narrow as its cause. No limit changed. |
+| A write is applied once for each id, not once in a shard | Only in runs with snapshots. Others keep the old check. |
+| `damage/replaced.rs` waits two heartbeats | Needed to reach its state. The quicker takeover is `the_writes_under_way_when_a_partner_dies_are_mended_from_memory`. |
+| Scenarios of a passed lease or note | Each still runs in version 6, and three also in 7. `hands_back_late` runs only in 6, so `MirrorAheadStopsLoans` has no such scenario in 7. |
+| `bench`'s slowed flushes | It no longer shows that a write waits for the witness's flush. `an_answer_outlasts_a_power_cut` and the tests of `CommitIsWitnessed` do. |
+| `history::files` repeats a removal, and the formats' record leaves out `ServerEntry` | As strict. The first is set-up, and the second is part of the cluster file. |

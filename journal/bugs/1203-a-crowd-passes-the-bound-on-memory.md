@@ -25,3 +25,6 @@ With 12 busy loops on the cluster's core, a server's open files rose from 300 to
 | after | 843 | 184 | 354 |
 
 **Test.** The script starves its servers with such loops when it is given `starved`. Calls may then time out, and the bound must hold.
+
+**Left.** The plain form also demands that no call fails, and in a full run of the tests on a crowded host 51 of its nodes could not open the volume, at 178 MiB. That is [a crowd with no CPU to spare](../a-crowd-of-nodes.md#left), so it is listed under 310.
+Its reading phase, run in turn on such a host, collapsed once in two runs before the loans and the turns, and in the one run with them. With its files in memory and calmer cores, the newer build read 383,000 blocks with no error.

@@ -42,7 +42,7 @@ pub const SPOILS: [fn(&mut Image, Slot, &mut SmallRng); 5] = [
 ];
 
 #[test]
-fn damage_to_any_one_slot_costs_at_most_the_block_in_it() {
+pub fn damage_to_any_one_slot_costs_at_most_the_block_in_it() {
     let (image, model) = used_store();
     assert!(image.pages().len() >= 2);
     let mut rng = SmallRng::seed_from_u64(1);
@@ -58,7 +58,7 @@ fn damage_to_any_one_slot_costs_at_most_the_block_in_it() {
 }
 
 #[test]
-fn one_bad_copy_of_the_last_commits_head_or_page_does_not_undo_it() {
+pub fn one_bad_copy_of_the_last_commits_head_or_page_does_not_undo_it() {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
     let mut driver = Driver::on(&medium);
     driver.write(0..200);
@@ -73,7 +73,7 @@ fn one_bad_copy_of_the_last_commits_head_or_page_does_not_undo_it() {
 }
 
 #[test]
-fn a_bad_stretch_of_a_quarter_megabyte_costs_only_its_blocks() {
+pub fn a_bad_stretch_of_a_quarter_megabyte_costs_only_its_blocks() {
     let (image, model) = used_store();
     let blocks: Vec<_> =
         model.blocks.keys().map(|&it| image.slots_of(Target::Block(it))[0]).collect();
@@ -86,7 +86,7 @@ fn a_bad_stretch_of_a_quarter_megabyte_costs_only_its_blocks() {
 }
 
 #[test]
-fn a_misdirected_write_costs_at_most_the_block_that_it_lands_on() {
+pub fn a_misdirected_write_costs_at_most_the_block_that_it_lands_on() {
     let (image, model) = used_store();
     let slots: Vec<_> = image.durable.keys().copied().collect();
     let mut rng = SmallRng::seed_from_u64(2);
@@ -115,7 +115,7 @@ fn a_head_that_was_meant_for_another_store_does_not_count() {
 
 /// Each write in turn, be it of a block, a page or a head. Freed slots hold blocks with the same CRC.
 #[test]
-fn a_disk_that_loses_or_misdirects_a_write_never_gives_other_bytes() {
+pub fn a_disk_that_loses_or_misdirects_a_write_never_gives_other_bytes() {
     let (mut rng, mut damaged) = (SmallRng::seed_from_u64(1), 0);
     for (nth, is_lost) in (0..330).flat_map(|nth| [(nth, true), (nth, false)]) {
         let medium = Medium::of(Image::default());
@@ -135,7 +135,7 @@ fn a_disk_that_loses_or_misdirects_a_write_never_gives_other_bytes() {
 
 /// The power fails in the very turn that reports them.
 #[test]
-fn damage_to_a_write_that_was_reported_durable_is_never_taken_for_a_tear() {
+pub fn damage_to_a_write_that_was_reported_durable_is_never_taken_for_a_tear() {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
     let (mut driver, addr) = (Driver::on(&medium), block(1));
     (0..2).for_each(|_| driver.write(0..2));
@@ -167,7 +167,7 @@ fn a_start_tells_of_the_damaged_bookkeeping_that_it_has_met() {
 
 /// As release 0.4.0 left one that it had acknowledged.
 #[test]
-fn a_wrong_block_costs_no_other_of_an_unsealed_commit_that_is_known_to_be_flushed() {
+pub fn a_wrong_block_costs_no_other_of_an_unsealed_commit_that_is_known_to_be_flushed() {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
     let (mut driver, addr) = (Driver::on(&medium), block(1));
     (0..2).for_each(|_| driver.write(0..20));
@@ -273,7 +273,7 @@ fn the_page_of_a_torn_commit_does_not_pass_for_one_whose_write_was_lost() {
 }
 
 #[test]
-fn damage_is_no_torn_tail_once_another_commit_or_a_quiet_moment_has_followed() {
+pub fn damage_is_no_torn_tail_once_another_commit_or_a_quiet_moment_has_followed() {
     let sequels: [fn(&mut Driver); 2] = [|driver| driver.write([1]), Driver::idle];
     for (sequel, writes) in sequels.into_iter().flat_map(|sequel| [(sequel, 1), (sequel, 2)]) {
         let medium = Medium::of(Image::default());

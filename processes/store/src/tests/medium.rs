@@ -149,6 +149,11 @@ impl State {
     }
 }
 
+thread_local! {
+    /// For every medium that this test opens.
+    pub static STAYS_IN_VERSION_6: std::cell::Cell<bool> = const { std::cell::Cell::new(false) };
+}
+
 #[derive(Default)]
 pub struct Medium {
     /// Holding the lock hangs the device.
@@ -179,7 +184,7 @@ impl Medium {
         let path = std::path::Path::new("/nonexistent/blocks");
         let store = Store::on(self.clone(), path.into(), options).map_err(|why| why.at(path))?;
         let tiers = Tiers::of(store);
-        if !self.is_version_6 {
+        if !self.is_version_6 && !STAYS_IN_VERSION_6.get() {
             tiers.upgrade().to(onecopy_wire::version::ClusterVersion::NEWEST);
         }
         Ok(tiers)

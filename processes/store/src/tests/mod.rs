@@ -12,6 +12,7 @@ mod tier_health;
 mod tier_rig;
 
 mod aside;
+mod before_finalize;
 mod buffers;
 mod bursts;
 mod conditions;

@@ -107,7 +107,7 @@ fn about_to_compact(empty: &Model, short_by: Option<u64>) -> (Arc<Medium>, Drive
 }
 
 #[test]
-fn a_power_cut_leaves_a_prefix_while_the_journal_is_compacted() {
+pub fn a_power_cut_leaves_a_prefix_while_the_journal_is_compacted() {
     for (seed, empty) in (0..4).flat_map(|seed| Model::kinds().map(|it| (seed, it))) {
         let (medium, mut driver, _) = about_to_compact(&empty, Some(30));
         let mut rng = SmallRng::seed_from_u64(seed);
@@ -204,7 +204,7 @@ fn a_power_cut_leaves_a_prefix_of_several_commits_in_flight() {
 }
 
 #[test]
-fn a_power_cut_while_space_is_given_back_or_taken_again_loses_nothing() {
+pub fn a_power_cut_while_space_is_given_back_or_taken_again_loses_nothing() {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
     let mut driver = Driver::on(&medium);
     let doomed = |number| BlockAddr::new(VolumeId(2), number);
@@ -256,7 +256,7 @@ fn writes_of_start(image: Image, model: &Model) -> Vec<Image> {
 }
 
 #[test]
-fn power_cuts_in_one_start_after_another_need_no_salvage() {
+pub fn power_cuts_in_one_start_after_another_need_no_salvage() {
     let ((mut image, model), mut rng) = (stopped_store(), SmallRng::seed_from_u64(1));
     for _ in 0..1500 {
         let steps = writes_of_start(image, &model);
@@ -267,7 +267,7 @@ fn power_cuts_in_one_start_after_another_need_no_salvage() {
 }
 
 #[test]
-fn a_start_does_not_tear_the_one_head_that_shows_the_newest_to_be_the_last() {
+pub fn a_start_does_not_tear_the_one_head_that_shows_the_newest_to_be_the_last() {
     let ((mut image, model), mut rng) = (stopped_store(), SmallRng::seed_from_u64(1));
     let newest = image.newest_head().commit;
     (2..RING as u64)

@@ -228,7 +228,7 @@ fn idle(store: &mut Tiers, mut now: Time) -> Time {
 }
 
 #[test]
-fn a_power_cut_at_any_step_leaves_the_version_before_an_uncommitted_write() {
+pub fn a_power_cut_at_any_step_leaves_the_version_before_an_uncommitted_write() {
     let (medium, mut rng) = (Medium::of(Image::default()), SmallRng::seed_from_u64(1));
     let (mut store, mut now) = (medium.open().unwrap(), Time::ZERO);
     medium.take_steps();
