@@ -32,7 +32,7 @@ def isolate() -> tuple[Path, Path]:
     if "CHECK_HOME" not in os.environ:
         with tempfile.TemporaryDirectory(prefix="check-", dir=os.environ.get("TMPDIR", "/var/tmp")) as home:
             signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-            command = ["unshare", "-mnpf", "--kill-child", "--mount-proc", sys.executable, "-B", *sys.argv]
+            command = ["unshare", "-mnipf", "--kill-child", "--mount-proc", sys.executable, "-B", *sys.argv]
             sys.exit(subprocess.run(command, env=os.environ | {"CHECK_HOME": home}).returncode)
     memory, disk = Path(os.environ["CHECK_HOME"]) / "memory", Path(os.environ["CHECK_HOME"]) / "disk"
     for place in (memory, disk, Path("/run/netns")):
@@ -284,6 +284,25 @@ class Cluster:
             self.stopped.add(self.processes[name])
             self.stop(name)
             self.start(name)
+
+    @contextmanager
+    def mounted(self, source: Path, backing: str, name: str, *flags: str) -> Iterator[Path]:
+        """Puts a stopped process's directory behind a FUSE file system, and stops the process at the end."""
+        program, directory = self.home / source.stem, self.data / name
+        if not program.exists():
+            fuse = subprocess.check_output(["pkg-config", "--cflags", "--libs", "fuse3"], text=True).split()
+            sh("cc", "-O2", *flags, source, "-o", program, *fuse)
+        daemon = subprocess.Popen([program, self.data / backing, directory])
+        while not directory.is_mount():
+            assert daemon.poll() is None, f"{source.stem} did not mount"
+            time.sleep(0.01)
+        try:
+            yield directory
+        finally:
+            self.stop(name)
+            sh("umount", "--lazy", directory)
+            daemon.kill()
+            daemon.wait()
 
     @contextmanager
     def dropped(self, *pairs: tuple[str, str], percent: int = 100, over: int = 0) -> Iterator[None]:

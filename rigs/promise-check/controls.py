@@ -10,6 +10,7 @@ from pathlib import Path
 
 import history
 import record
+import snapshots
 from record import (
     ATTACH,
     BUFFER,
@@ -40,6 +41,7 @@ from record import (
     Call,
     Episode,
     Outage,
+    Snapshot,
 )
 
 MS = 10**6
@@ -298,6 +300,29 @@ def majority_cases() -> list[tuple[str, list[Call], list[Call], list[Call], dict
     ]
 
 
+def snapshot_problems() -> list[str]:
+    """The command runs from 10 to 20 ms. In that time block 0 gets 2, and after that block 1 gets 4."""
+    blocks = {
+        (0, 0): [call(WRITE, 1, 2, 1), call(WRITE, 11, 12, 2), call(WRITE, 21, 22, 5)],
+        (0, 1): [call(WRITE, 1, 2, 3), call(WRITE, 13, 14, 4), call(WRITE, 15, 16, 6, status=CONFLICT)],
+    }
+    problems = []
+    for values, flipped, due in [
+        ((1, 3), 0, set()),
+        ((2, 3), 0, set()),
+        ((2, 4), 0, set()),
+        ((0, 3), 0, {"SN1"}),
+        ((1, 4), 0, {"SN2"}),
+        ((5, 4), 0, {"SN3"}),
+        ((2, 6), 0, {"SN3"}),
+        ((2, 4), 1, {"SN3"}),
+    ]:
+        pages = {place: (value, snapshots.checksum(place, value) ^ flipped) for place, value in zip(blocks, values)}
+        broken = {flaw.promises[0] for flaw in snapshots.flaws(Snapshot("", 10 * MS, 20 * MS, pages), blocks)}
+        problems += [f"a snapshot of {values} broke {broken}"] * (broken != due)
+    return problems
+
+
 def simulate(dice: random.Random, spread: int) -> list[Call]:
     """The calls of a correct register. Each takes effect at one moment within its time."""
     calls, value, version, seen = [], 0, 0, (0, 0)
@@ -347,7 +372,7 @@ def made_stale(calls: list[Call], dice: random.Random) -> list[Call] | None:
 
 
 def main() -> None:
-    problems, dice = [], random.Random(1)
+    problems, dice = snapshot_problems(), random.Random(1)
     for promise, shared, good, bad, facts in (planted := cases() + majority_cases()):
         if judged(shared + good, **facts) or promise not in judged(shared + bad, **facts):
             problems.append(

@@ -403,7 +403,9 @@ class Judge:
                     e for e in earlier if e.end > c.start or e.status == PENDING and e.start > c.start - SECOND
                 ]
                 first = max((e for e in earlier if e.sent < c.start), key=at.__getitem__, default=None)
-                if first and not (c.source == LOCAL and first.kind >= WRITE):
+                if first and c.source == LOCAL and first.kind >= WRITE:
+                    self.counts["hits that passed their node's write"] += at[c] < at[first]
+                elif first:
                     both_write = first.kind >= WRITE and c.kind >= WRITE
                     self.counts[
                         "writes started behind a write in flight"

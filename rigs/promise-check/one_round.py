@@ -18,10 +18,13 @@ from pathlib import Path
 
 import exports  # noqa: F401 (it registers its episodes)
 import faults  # noqa: F401
+import gateways  # noqa: F401
 import history
 import lost_blocks  # noqa: F401
+import power  # noqa: F401
 import record
 import relays  # noqa: F401
+import snapshots
 import spoiling  # noqa: F401
 import uneven  # noqa: F401
 import upkeep  # noqa: F401
@@ -113,7 +116,7 @@ class Round(Stage):
     def one_episode(self, name: str) -> None:
         cluster, kind, start = self.cluster, EPISODES[name], time.monotonic_ns()
         self.hit, self.what, self.errors, self.outage = [], [], [], None
-        data = kind.data + ("S11",) * (cluster.shards >= 256)
+        data = kind.data + ("S11",) * (cluster.shards >= 256) + ("S14",) * (self.settings["gather_above"] == "0")
         cluster.note(f"==== {name}")
         try:
             self.counts["lanes on another's thread as an episode began"] += cluster.carried_lanes()
@@ -201,7 +204,9 @@ class Round(Stage):
         if not self.counts["slots spoiled"] and any(row["repairs"] for row in self.counters.values()):
             self.counts["rounds with repairs but no damage"] += 1
         calls = [call for path in self.home.glob("*.calls") for call in record.load(path)] + self.operator_calls
-        return history.Judge(calls, self.deaths, self.episodes, self.deleted).everything()
+        judge = history.Judge(calls, self.deaths, self.episodes, self.deleted).everything()
+        judge.failures += [flaw for snapshot in self.snapshots for flaw in snapshots.flaws(snapshot, judge.blocks)]
+        return judge
 
 
 def main() -> None:

@@ -157,6 +157,16 @@ class Episode(NamedTuple):
     outage: Outage | None = None
 
 
+Place = tuple[int, int]  # a volume and a block
+
+
+class Snapshot(NamedTuple):
+    name: str
+    start: int  # of its command
+    end: int
+    pages: dict[Place, tuple[int, int]]  # the value and the checksum of each
+
+
 class Failure(NamedTuple):
     promises: list[str]
     time: int

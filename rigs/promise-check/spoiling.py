@@ -1,31 +1,25 @@
 """The episodes in which a disk spoils blocks as it writes them, and reports success."""
 
 import os
-import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import record
-from cluster import HERE, sh
+from cluster import HERE
 from stage import MAGIC, Stage, episode
 
 
 @contextmanager
 def behind_faultfs(stage: Stage, name: str, promise: str) -> Iterator[Path]:
     """Gives the server's directory. At the end every block must be whole, and again once that is erased."""
-    cluster, program = stage.cluster, stage.home / "faultfs"
-    if not program.exists():
-        flags = subprocess.check_output(["pkg-config", "--cflags", "--libs", "fuse3"], text=True).split()
-        sh("cc", "-O2", f'-DMARK="{MAGIC.decode()}"', HERE / "faultfs.c", "-o", program, *flags)
-    with cluster.killed(name):
-        cluster.copy_disk(name, "backing")
-        daemon = subprocess.Popen([program, cluster.data / "backing", directory := cluster.data / name])
-        while not directory.is_mount():
-            assert daemon.poll() is None, "faultfs did not mount"
-            time.sleep(0.01)
-    try:
+    cluster = stage.cluster
+    with ExitStack() as mount:
+        with cluster.killed(name):
+            cluster.copy_disk(name, "backing")
+            mark = f'-DMARK="{MAGIC.decode()}"'
+            directory = mount.enter_context(cluster.mounted(HERE / "faultfs.c", "backing", name, mark))
         cluster.harmed.add(name)
         cluster.settle()
         yield directory
@@ -33,11 +27,6 @@ def behind_faultfs(stage: Stage, name: str, promise: str) -> Iterator[Path]:
         cluster.settle()
         stage.expect_whole(promise)
         cluster.settle()
-    finally:
-        cluster.stop(name)
-        sh("umount", "--lazy", directory)
-        daemon.kill()
-        daemon.wait()
     cluster.erase(name)
     cluster.start(name)
     cluster.settle()

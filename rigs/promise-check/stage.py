@@ -18,7 +18,7 @@ from typing import NamedTuple, TypeVar
 
 import record
 from cluster import HERE, Broken, Cluster, Json, address
-from record import Call, Episode, Failure, Outage
+from record import Call, Episode, Failure, Outage, Snapshot
 
 T = TypeVar("T")
 BLOCK, STRIPE_BLOCKS = 8192, 16
@@ -106,6 +106,7 @@ class Stage:
         self.failures: list[Failure] = []
         self.episodes: list[Episode] = []
         self.operator_calls: list[Call] = []
+        self.snapshots: list[Snapshot] = []
         self.numbers: dict[str, int] = {}  # of the process that runs on each node's host
         self.deaths: dict[int, int] = {}
         self.deleted: dict[int, int] = {}

@@ -1,0 +1,1 @@
+../../tests/cases/lib/powerfs.c
