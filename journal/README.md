@@ -173,6 +173,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [The NBD gateway: one thread for each connection, and patches that travel together](nbd.md)
 - [NBD for disks and file systems](nbd-for-disks.md)
 - [Long reads through the NBD gateway](nbd-long-runs.md)
+- [Several threads for one NBD connection](nbd-workers.md)
 - [SQLite's writers take turns](sqlite-writers-take-turns.md)
 
 ## Measuring

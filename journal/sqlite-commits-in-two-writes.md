@@ -42,7 +42,9 @@ Any other change of its entry first puts them in place. That one rule covers an 
 
 On three cores of a busy machine, in two runs each of `rigs/compare/sqlite.py` with a development build, one row's commit went from 20.2 and 20.5 ms to 6.9 and 7.0. A file took 3.0.
 That includes the faster single write, which came at the same time. A point query took 0.033 and 0.039 ms before, and 0.038 and 0.041 after.
-On a quiet machine 6a869d82 took 14.4, 14.7 and 14.5 ms, so the goal there is 4.8. The new commit has yet to be timed there.
+
+On a quiet machine, with `quick` builds in turn, it went from 14.0, 14.7 and 14.6 ms at 6a869d82 to 3.9, 3.7 and 4.0 at 7dd9680c. That is 0.27, and the goal was a third. A file took 2.4.
+The faster single write alone would give about 11 ms, which is worked out and not timed. A point query took 0.022 to 0.027 ms before, and 0.025 to 0.031 after.
 
 ## What it costs
 
