@@ -91,6 +91,26 @@ No answer was wrong. Reading the code found [1451](bugs/1451-a-flush-outgrew-its
 
 The scenarios that were parted by version are as strict as before. Two are weaker: `hands_back_late` now runs only in version 6, and one form of seed 9000004537 became the expected failure of [1430](bugs/1430-two-relays-in-a-row.md).
 
+These are single runs of a `quick` build on 32 quiet cores, encrypted, on loopback and tmpfs. The packets are the busiest coordinator's, both ways.
+
+| servers | gatherers | packets/s, idle | at 25,000 writes a second | one gatherer's whole process, % of a core |
+|--:|--:|--:|--:|--:|
+| 150 | none | 6,197 | 64,494 | |
+| 150 | 5 | 992 | 6,353 | 59 |
+| 144 | 24 | 3,167 | 8,370 | 19 |
+
+The last row has the gatherers of 750 servers. The idle rows give each server 2.7 packets a second, and each gatherer 115. So 750 servers and 250 nodes should come to about 11,000, which was not run.
+
+The same 41 servers then ran on both sides of the threshold, three times in turn, with flushes of 500 µs. Cells are a write's mean in µs.
+
+| writes at once | direct | gathered |
+|--:|---|---|
+| 1 | 1,894, 1,976, 1,969 | 2,283, 2,331, 2,558 |
+| 64 | 4,057, 3,446, 3,353 | 4,255, 4,303, 4,456 |
+
+So gathering adds 0.4 ms to a lone write and 0.9 to a busy one, where the trial's added 4. With 24 groups the gap alone adds 4 ms on average.
+On five cores that other programs had filled, one run of 24 groups did far worse than one with none: a third of the writes, and a call of 9.8 s against 1.9. The load there varied, and that was not traced.
+
 Two rounds of the promise check, with groups of two, broke no promise. Four servers of 0.5.0 were upgraded under load, stayed direct, and gathered after `finalize`. No call took over 0.09 s in that step.
 
 ## Left
