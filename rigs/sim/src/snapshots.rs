@@ -58,6 +58,11 @@ impl Sim {
         self.world.timeline.after(pace, Event::Operator);
     }
 
+    /// The pace of that work, if there is any.
+    pub(crate) fn snapshot_pace(&self) -> Option<Duration> {
+        self.operators.pace
+    }
+
     /// Takes snapshots of these volumes at one moment. It gives none if that fails.
     pub fn take_snapshots(&mut self, volumes: &[VolumeId]) -> Verdict<Vec<VolumeId>> {
         let mut ids = self.begin_snapshots(volumes)?;

@@ -28,6 +28,8 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, config: Config, load: &Load) -> Verdi
         sim.inject(&[Fault::CloneDisk(at, dice.chance(0.5))])?;
     } else {
         let mut twin = Sim::boot(Config { trace: false, ..config })?;
+        // Otherwise it would take another course, and have writes that this run never made.
+        sim.snapshot_pace().into_iter().for_each(|pace| twin.work_on_snapshots(pace));
         run_up(&mut twin)?;
         sim.run_for(dice.any_scale(ms(1)..=ms(2000)))?;
         sim.clone_memory(twin, at)?;

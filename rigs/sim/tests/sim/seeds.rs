@@ -81,6 +81,7 @@ const REGRESSIONS: &[u64] = &[
     10_000_006_999,
     10_000_021_124,
     10_000_025_094,
+    200_000_004_050,
 ];
 
 fn run_all(seeds: impl ParallelIterator<Item = u64>) -> Totals {
