@@ -25,7 +25,7 @@ So no fixed depth suits every device, and a setting would be wrong by default on
 | **Compare commits that began beside another with those that began alone** | Chosen. Both meet the same load and the same jitter. |
 
 A change that finds the device busy waits half a commit, so overlap breaks even at a slowdown of 1.5. It also takes more flushes from whoever shares the device, so the limit is 1.25.
-The time runs from the hand-over, so waking another writer counts against overlap. A verdict against it fades, and about one commit in fifty then tries again.
+The time runs from the hand-over, so waking another writer counts against overlap. A verdict against it fades, so that a few commits in a hundred try again.
 
 ## What it must not break
 
@@ -87,6 +87,32 @@ A model of the queue, with random arrivals, commits of 570 µs and a witness of 
 | at once, with eight places and a larger ring | 572 | 1,142 | 1,350 | 1.99 |
 
 The witness begins at the flush and takes longer than a seal, so a late seal costs next to nothing. Waiting for an idle device saves a quarter of the commits, and needs the least state.
+
+## Against the goals
+
+The same method, with late seals and [several notes in flight](notes-in-flight.md). The host was busier, and withheld CPU in the first round. Every 64th commit was looked at, to see whether it began beside another.
+
+| flushes | overlap | a write's p50 | its p99 | a hit's p50 | CPU for a read | commits beside another |
+|---|---|--:|--:|--:|--:|--:|
+| 500 µs; floor 672, 659, 606 | never | 2,247, 2,263, 1,939 | 3,437, 3,244, 2,529 | 88, 82, 47 | 179, 176, 131 | |
+| | by the rule | 2,726, 2,095, 1,806 | 6,197, 3,123, 2,449 | 106, 81, 54 | 203, 186, 151 | 76 to 79% |
+| 20 µs; floor 186, 146, 132 | never | 971, 863, 637 | 2,195, 1,883, 1,250 | 90, 72, 46 | 186, 171, 138 | |
+| | by the rule | 1,009, 805, 630 | 2,079, 1,623, 1,245 | 87, 64, 47 | 189, 167, 138 | 10 to 15% |
+| the shared disk; floor 892, 592, 414 | never | 7,234, 3,351, 2,925 | 17,285, 6,173, 5,472 | 95, 79, 63 | 151, 163, 148 | |
+| | by the rule | 8,954, 3,260, 3,607 | 28,361, 6,795, 8,200 | 108, 94, 75 | 156, 173, 162 | 53 to 62% |
+
+| goal, over the floor | the two calm rounds | |
+|---|--:|---|
+| 2.5 with flushes of 500 µs | 3.2, 3.0 | **missed.** Two flushes take 1.8 floors here, and [the hops](a-writes-hops.md) 0.8 with no queue. |
+| a p99 of at most twice that p50 | 1.5, 1.4 | met |
+| 5 with flushes of 20 µs | 5.5, 4.8 | met once |
+| 4.2 on the shared disk | 5.5, 8.7 | **missed,** also with no overlap |
+
+So overlap takes 7% off a write with flushes of 500 µs, for 6 to 15% more CPU.
+
+**The rule is too lenient on the shared disk.** We had expected it to turn overlap off there, and it did not. Over both sets of runs a write was slower with it in four of six rounds.
+Those commits took twice as long as lone ones in the mean, but the rule caps each stall. It also cannot see that its flushes slow the lone commits and the witnesses.
+With flushes of 500 µs the slowdown is under 1.09, so a limit of about 1.15 is the first thing to try.
 
 ## The hand-over
 

@@ -28,8 +28,8 @@ A write that nothing follows within 100 ms also pays for the commit that frees w
 
 ## What padding costs
 
-Under small commits the journal grows twice as fast, so twice as many pages are written and read back, and compactions come twice as often. We first kept padding out of a compaction's trigger.
-That broke the bound on the journal's length, and would have saved some 150 bytes for a write, so it went again.
+Under small commits the journal grows twice as fast, so twice as many pages are written and read back. It is also up to twice as long, as padding does not count towards a compaction.
+For a while it did count, which kept the old bound on the length with less code. But compactions then came twice as often, each of which repeats the whole index on the lanes. A script that spoils an early page found it gone after 4,096 writes.
 
 A large commit is not padded, as its long head is a small part of it. Nor is any during a compaction or on a full disk, since the room that is kept for a compaction does not count padding.
 

@@ -107,7 +107,8 @@ impl Compaction {
     /// A journal that has used up the reserve must shrink while there is still room to repeat it.
     fn is_wanted(&self, journal: &Journal, space: &Space) -> bool {
         let needed = match space.has_room_after(0) {
-            true => self.needed_bytes(),
+            // Padding only takes the place of long heads, and should not cost compactions too.
+            true => self.needed_bytes() + journal.padding_bytes,
             false => self.needed_bytes().min(self.compacted_bytes),
         };
         self.damaged.is_some() || journal.closed_bytes() > SHORT_BYTES + needed

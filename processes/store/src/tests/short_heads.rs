@@ -12,27 +12,29 @@ use crate::StoreOptions;
 use crate::device::{FILE_NAME, byte_offset};
 use crate::format::{RING, SHORT_HEAD, head_slots, length_of};
 
-/// The bytes that a store writes for each byte of many lone writes, through compactions.
-fn cost_of_lone_writes(is_version_6: bool) -> f64 {
+/// The bytes that a store writes for each byte of many lone writes, and how often it compacts.
+fn cost_of_lone_writes(is_version_6: bool) -> (f64, usize) {
     const WRITES: u64 = 12_000;
     let medium = Arc::new(Medium { is_version_6, ..Medium::default() });
     let mut driver = Driver::on(&medium);
-    let mut bytes = 0;
+    let (mut bytes, mut starts) = (0, Vec::new());
     medium.take_steps();
     for number in 0..WRITES {
         driver.write([number % 10]);
         let steps = medium.take_steps();
         bytes += steps.iter().flat_map(|it| &it.unsynced).map(|it| length_of(&it.1)).sum::<usize>();
+        starts.extend((number % 100 == 0).then(|| medium.image().newest_head().start.offset));
     }
     Driver::new(Medium::of(medium.image()).open().unwrap(), driver.model).assert_contents();
-    assert!(medium.image().newest_head().start.offset > 0, "no compaction finished");
-    bytes as f64 / (WRITES as usize * BLOCK_SIZE) as f64
+    starts.dedup();
+    (bytes as f64 / (WRITES as usize * BLOCK_SIZE) as f64, starts.len() - 1)
 }
 
 #[test]
-fn a_lone_write_costs_three_slots_where_it_cost_five() {
-    let [long, short] = [true, false].map(cost_of_lone_writes);
+fn a_lone_write_costs_three_slots_where_it_cost_five_and_no_more_compactions() {
+    let [(long, compactions), (short, padded_compactions)] = [true, false].map(cost_of_lone_writes);
     assert!((5.0..5.1).contains(&long) && (3.0..3.1).contains(&short), "{long}, {short}");
+    assert!(compactions > 0 && padded_compactions == compactions, "{padded_compactions}");
 }
 
 #[test]

@@ -18,7 +18,13 @@ use crate::space::RESERVE;
 
 #[test]
 fn overwritten_discarded_and_dropped_blocks_leave_no_space_behind() {
-    let medium = Medium::of(Image::default());
+    leave_no_space_behind(true, 36);
+    // Padding takes up to half of each page.
+    leave_no_space_behind(false, 72);
+}
+
+fn leave_no_space_behind(is_version_6: bool, pages: usize) {
+    let medium = std::sync::Arc::new(Medium { is_version_6, ..Medium::default() });
     let mut driver = Driver::on(&medium);
     for volume in (1..=30).map(VolumeId) {
         for number in 0..1200 {
@@ -30,12 +36,14 @@ fn overwritten_discarded_and_dropped_blocks_leave_no_space_behind() {
         driver.change(Change::Drop(volume));
         driver.idle();
         let head = medium.image().newest_head();
-        assert!(head.end.offset - head.start.offset < 264 << 10, "the journal follows the data");
+        let length = head.end.offset - head.start.offset;
+        let padding = driver.store.flash.shared.with(|state| state.journal.padding_bytes);
+        assert!(length - padding < 264 << 10, "the journal follows the data");
     }
     let image = medium.image();
-    // Two copies each of 36 pages, of 32 that are planned, and of 8 heads.
+    // Two copies each of the pages, of 32 that are planned, and of 8 heads.
     assert!(
-        image.durable.len() < 250 + 2 * (36 + 32 + 8),
+        image.durable.len() < 250 + 2 * (pages + 32 + 8),
         "{} slots for 200 blocks",
         image.durable.len()
     );
