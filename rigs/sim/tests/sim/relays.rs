@@ -4,7 +4,8 @@ use onecopy_node_rules::{AttachmentState, Resting};
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Fresh, NotLate, Progress};
-use onecopy_sim::{Config, Fault, Host, Load, Op, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Config, Fault, Host, Load, NodeLanes, Op, Sim, Verdict, ensure, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::session::Placement::{Keep, Uncached};
 
 use crate::guards::needs;
@@ -37,6 +38,21 @@ fn relayed(config: Config) -> Verdict<Sim> {
     sim.write(0, BLOCK, Keep)?;
     assert_eq!(relays_to(&mut sim, 0), [S2]);
     Ok(sim)
+}
+
+/// The server has a silent connection of each of them, and lets none in before all are closed.
+#[test]
+fn a_node_of_many_lanes_gets_through_a_relay_nearly_as_soon_as_any_other() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let (homes, node_lanes) = (vec![[0, 1].map(ServerId); 8], NodeLanes::ByShard);
+        let mut sim = Sim::healthy(Config { homes, node_lanes, ..config })?;
+        sim.run_for(ms(2000))?;
+        sim.inject(&SILENT)?;
+        sim.write(0, BLOCK, Keep)?;
+        let longest = sim.totals().longest_wait;
+        ensure(longest < ms(2500), Progress, || format!("it waited for {longest:?}"))?;
+        sim.finish()
+    })
 }
 
 #[test]

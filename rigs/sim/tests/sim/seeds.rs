@@ -194,18 +194,8 @@ fn seeds_that_once_failed_pass() {
         if let Err(violation) = run_seed_in_one_lane(seed, false) {
             panic!("{violation}\nsee it with `cargo run -p onecopy-sim replay {seed} --one-lane`");
         }
-        if seed != TWO_RELAYS {
-            run_seed_unbatched(seed, false).unwrap_or_else(|it| panic!("{seed}, unbatched: {it}"));
-        }
+        run_seed_unbatched(seed, false).unwrap_or_else(|it| panic!("{seed}, unbatched: {it}"));
     });
-}
-
-const TWO_RELAYS: u64 = 9_000_004_537;
-
-#[test]
-#[should_panic = "a call waited"]
-fn a_node_whose_relay_fails_as_it_gets_through_is_served_in_time() {
-    crate::bad_links::expect_no_wait(run_seed_unbatched(TWO_RELAYS, false).map(drop));
 }
 
 #[test]

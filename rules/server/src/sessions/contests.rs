@@ -110,9 +110,16 @@ impl Shards {
     /// waits until the process that may still be at the other end has no lease left.
     pub(crate) fn close_silent_holders(&mut self, cx: &mut Cx<'_>) {
         let (nodes, stalls) = (&cx.host.nodes, &cx.host.stalls);
-        let is_overdue = |it: &&Contest| !it.is_late && stalls.waited(it.since) > ROLL_CALL_WAIT;
+        let first_call =
+            |it: &Contest| nodes.unanswered_call(it.holder).unwrap_or(it.since).min(it.since);
+        let is_overdue =
+            |it: &&Contest| !it.is_late && stalls.waited(first_call(it)) > ROLL_CALL_WAIT;
         let overdue = nodes.contests.open.values().filter(is_overdue);
-        for holder in Vec::from_iter(overdue.map(|it| it.holder)) {
+        for (holder, since) in Vec::from_iter(overdue.map(|it| (it.holder, it.since))) {
+            // The hello would otherwise wait for each of them in turn. Their own numbers name no contest.
+            for sibling in cx.host.nodes.call_siblings(cx.now, holder, since) {
+                cx.net.to_node(sibling, &ToNode::RollCall(sibling.0));
+            }
             let heard = cx.host.nodes.last_heard_on(holder);
             if heard.is_some_and(|heard| cx.host.stalls.waited(heard) > LEASE) {
                 cx.net.close_node(holder);

@@ -85,6 +85,8 @@ struct Connection {
     sender: Sender,
     /// When it last spoke.
     heard: Time,
+    /// When it was last called because another of its node's connections stayed silent.
+    called: Time,
     /// What it was last told for being quiet.
     told: LogicalTime,
     /// The revision of the last deletion that it was told of.
@@ -274,6 +276,7 @@ impl Nodes {
             Connection {
                 sender,
                 heard: now,
+                called: Time::ZERO,
                 told: self.time,
                 told_deletion: 0,
                 told_saturated: Time::ZERO,
@@ -392,6 +395,25 @@ impl Nodes {
 
     pub(super) fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
         Some(self.connections.get(&conn)?.heard)
+    }
+
+    /// When it was called, if it has not spoken since.
+    pub(super) fn unanswered_call(&self, conn: ConnId) -> Option<Time> {
+        self.connections.get(&conn).filter(|it| it.called > it.heard).map(|it| it.called)
+    }
+
+    /// Notes a call on the other connections of this one's node, and gives them. It leaves out those
+    /// that have been called since `since`, or have yet to answer.
+    pub(super) fn call_siblings(&mut self, now: Time, conn: ConnId, since: Time) -> Vec<ConnId> {
+        let Some(own) = self.connections.get(&conn) else { return Vec::new() };
+        let mut siblings = Vec::from_iter(self.roster[&own.sender.node].connections());
+        siblings.retain(|&sibling| {
+            let it = self.connections.get_mut(&sibling).expect("the roster lists open ones");
+            let is_due = sibling != conn && it.called <= it.heard.min(since);
+            it.called = if is_due { now } else { it.called };
+            is_due
+        });
+        siblings
     }
 
     /// A connection of each node in the order in which they are asked to observe this server, so that
