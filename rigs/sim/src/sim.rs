@@ -263,6 +263,8 @@ impl Sim {
             Host::Server(server) => {
                 self.servers[server].answer_held_hellos(&mut self.world);
                 self.servers[server].start_disk_work(&mut self.world)?;
+                // A message can commit a write too, and a fault may take the other disk next.
+                self.check_lost_commits(server)?;
             }
             Host::Node(node) if self.nodes[node].is_copy => {
                 let is_twin = |it: &&NodeHost| it.id() == self.nodes[node].id();
