@@ -58,3 +58,16 @@ It covers what changed after the first, from 5f34b55b up to the window of notes.
 | Scenarios of a passed lease or note | Each still runs in version 6, and three also in 7. `hands_back_late` runs only in 6, so `MirrorAheadStopsLoans` has no such scenario in 7. |
 | `bench`'s slowed flushes | It no longer shows that a write waits for the witness's flush. `an_answer_outlasts_a_power_cut` and the tests of `CommitIsWitnessed` do. |
 | `history::files` repeats a removal, and the formats' record leaves out `ServerEntry` | As strict. The first is set-up, and the second is part of the cluster file. |
+
+## A third reading
+
+It covers what the second reader wrote, and what came later. This reader wrote none of these, and judged them by their diffs too.
+
+| test | verdict |
+|---|---|
+| A restarted coordinator gives a lone leader no majority, and calls wait without one | As strict. Both asserted bug 410. They now set the log back or remove the segment, and keep their assertions. |
+| An idle node hears of a floor | As strict for older libraries. The simulator has version 7's promise. |
+| The store leaves no space behind | Its bounds stay for format 4. Format 5 may take twice the journal's pages, which is [padding's real price](short-heads.md#what-padding-costs). |
+| The simulator after [1410](bugs/1410-a-commit-was-judged-after-a-later-fault.md) and 1461, and a write that is applied once in a shard | As strict. The same condition is judged sooner, a twin now has its original's course, and the old check is back outside snapshots. |
+
+Nobody else has read the coordinators' simulated crash that leaves the kernel running, or the promise check's new episodes.
