@@ -1,6 +1,6 @@
 # The second promise check for 0.6.0
 
-**No wrong answer, second copy or lost write in 4,709,450 calls,** 26 rounds and 120 episodes. Four rounds failed: three on time, and one as **the library panicked** (bug 1490).
+**No wrong answer, second copy or lost write in 4,709,450 calls,** 26 rounds and 120 episodes. Four rounds failed: three on time, and one as **the library panicked** ([bug 1490](bugs/1490-a-question-about-an-ended-call.md), since fixed).
 
 All ran the debug build of ac7d2f8d, so none had the fixes of 1432, 1451 or any later one. The check must be repeated on the release.
 The first 14 rounds shared five overloaded cores with other tests. The other 12 had two cores each.
@@ -58,8 +58,8 @@ and snapshots that are doubtful, on a full disk, or of a resized volume. No roun
 |---|---|---|
 | 1300004, 1300015 | `power_cut` had not settled 60 s after it had put the disks behind FUSE, and so cut no power | The servers were still rereading their copied files, on crowded cores, with flushes of 5 and 20 ms. That is all that `status` still warned of. See the same seed below. |
 | 1300004 | An update of a hot block waited 6.1 s with no fault | Two rounds shared the crowded cores, and an audit took most of 40 s. |
-| 1300015 again, on cores of its own | **Bug 1490.** One node's library panicked with `invalid key`, and 38 of its calls never ended. The rereads took only seconds there | Late recall's `keeps_frame` asks `is_tied` about a write whose call has ended. By the code, that is a write that was given up but stays in its queue. The simulator's `is_tied` ignores the call, so no seed could show it. |
-| 1300020 | Two writes took 0.51 and 0.58 s beside a leader with a narrow link, where V12 allows 0.5 s | Not traced. The cores were shared with an upgrade. |
+| 1300015 again, on cores of its own | **Bug 1490.** One node's library panicked with `invalid key`, and 38 of its calls never ended. The rereads took only seconds there | Late recall's `keeps_frame` asks `is_tied` about a write whose call has ended. By the code, that is a write that was given up but stays in its queue. The simulator's `is_tied` ignored the call, so no seed could show it. |
+| 1300020 | Two writes took 0.51 and 0.58 s beside a leader with a narrow link, where V12 allows 0.5 s | The cores were shared with an upgrade. In a further round on cores of its own, five such episodes held a write for 22 ms at most. |
 
 After 1300004 the episode's author made it stop the processes in order while it mounts the disks, and nobody else has checked that. It did not help, as copied files are reread too.
 No older episode's limit or load was changed. The four new episodes change what a seed plays.

@@ -77,6 +77,8 @@ impl<F: Frames + ?Sized> Node<F> {
         let write = &queue.waiters[at];
         let keeps = write.may_keep_frame()
             && write.write.is_none()
+            // One that stays for its riders may have lost its number, but its call has ended.
+            && !write.is_given_up
             && self.late_recall.hot.contains_key(&addr)
             && !self.lines.has(addr)
             && !self.fairness.has(addr)

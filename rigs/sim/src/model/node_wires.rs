@@ -55,6 +55,8 @@ pub(super) struct Outputs {
     pub completed: Vec<(OpId, Outcome<Page>)>,
     /// The writes whose callers have left.
     pub abandoned: Vec<OpId>,
+    /// The library has forgotten these calls, so nothing may be asked about them.
+    ended: std::collections::BTreeSet<u64>,
     /// The updates whose callers left before they had bytes to write.
     pub unwanted: Vec<OpId>,
     pub engine: Option<Engine>,
@@ -183,7 +185,8 @@ impl NodeNet<Page> for NodeWires<'_> {
         self.outputs.abandoned.contains(&op)
     }
 
-    fn is_tied(&self, _: OpId) -> bool {
+    fn is_tied(&self, op: OpId) -> bool {
+        assert!(!self.outputs.ended.contains(&op.0), "{op:?} has ended");
         self.host == Host::Node(GATEWAY)
     }
 
@@ -197,6 +200,7 @@ impl NodeNet<Page> for NodeWires<'_> {
     }
 
     fn complete(&mut self, op: OpId, outcome: Outcome<Page>) {
+        self.outputs.ended.insert(op.0);
         self.outputs.completed.push((op, outcome));
     }
 
