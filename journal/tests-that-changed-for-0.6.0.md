@@ -71,3 +71,5 @@ It covers what the second reader wrote, and what came later. This reader wrote n
 | The simulator after [1410](bugs/1410-a-commit-was-judged-after-a-later-fault.md) and 1461, and a write that is applied once in a shard | As strict. The same condition is judged sooner, a twin now has its original's course, and the old check is back outside snapshots. |
 
 Nobody else has read the coordinators' simulated crash that leaves the kernel running, or the promise check's new episodes.
+
+`a_restore_takes_the_blocks_that_only_a_third_holder_has` later got the rest of `let_disks_note_their_commits` too. It had killed the servers just after its last writes, and 127's rule then left those to `recover`. Nobody else has read that change.

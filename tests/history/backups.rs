@@ -839,6 +839,7 @@ fn a_restore_takes_the_blocks_that_only_a_third_holder_has() {
         write(&cluster, name, 1);
     }
     let map = Control::new(cluster.file()).map().unwrap();
+    crate::common::let_disks_note_their_commits();
     lose_coordinators(&mut cluster);
     // Its old disk leads the shards that have left it, as the only complete one.
     swap_disk(&mut cluster, server(1));
