@@ -15,8 +15,9 @@ use std::path::PathBuf;
 
 use common::{TestCluster, assert_holds, eventually, fill, server};
 use onecopy_client::Placement;
-use onecopy_cluster::{Address, ClusterFile};
+use onecopy_cluster::{Address, ClusterFile, Control};
 use onecopy_launch::Role;
+use onecopy_wire::activity::VolumeWaits;
 
 /// The status and the body of the answer to `request`.
 fn send(address: &Address, request: &[u8]) -> io::Result<(u16, String)> {
@@ -129,6 +130,31 @@ fn every_read_and_write_is_counted_and_timed_by_its_tier() {
         assert!(total(&cluster, "wait_seconds_sum", &label) > 0.0, "{tier}");
     }
     assert_eq!(total(&cluster, "volume_size_bytes", ""), f64::from(1 << 30));
+}
+
+#[test]
+fn each_volume_has_its_name_and_its_own_waits() {
+    let cluster = TestCluster::start(2);
+    let control = Control::new(cluster.file());
+    // So that the two come on a second page.
+    for number in 0..VolumeWaits::PAGE {
+        control.create_volume(&format!("idle-{number}"), 1).unwrap();
+    }
+    let client = cluster.client(0);
+    for (name, blocks) in [("ledger", 10), ("reports", 20)] {
+        control.create_volume(name, 128).unwrap();
+        let volume = client.volume(name).unwrap();
+        fill(&volume, 0..blocks, 1, Placement::Uncached);
+        assert_holds(&volume, 0..blocks, 1);
+    }
+    let waits = |labels: &str| total(&cluster, "volume_wait_seconds_count", labels);
+    eventually("the figures are fresh", || waits("") == 60.0);
+    for (name, count) in [("ledger", 10.0), ("reports", 20.0)] {
+        let tiers = ["flash", "write"].map(|it| waits(&format!("name=\"{name}\",tier=\"{it}\"")));
+        assert_eq!(tiers, [count; 2], "{name}");
+        let labels = format!("volume=\"{}\",name=\"{name}\"", control.volume(name).unwrap().id.0);
+        assert_eq!(total(&cluster, "volume_writes_total", &labels), count);
+    }
 }
 
 #[test]

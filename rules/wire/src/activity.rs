@@ -60,6 +60,38 @@ impl Activity {
     }
 }
 
+/// One volume's or snapshot's waits. RAM hits share their round's, whichever volume they are of.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VolumeWaits {
+    /// What users call it.
+    pub name: String,
+    /// Those of reads answered from another node's cache.
+    pub peer: Waits,
+    /// Those of reads answered from flash.
+    pub flash: Waits,
+    /// Those of writes.
+    pub write: Waits,
+}
+
+impl VolumeWaits {
+    /// The most volumes in one answer.
+    pub const PAGE: usize = 256;
+
+    /// Adds another lane's.
+    pub(crate) fn add_lane(&mut self, lane: Self) {
+        let own = [&mut self.peer, &mut self.flash, &mut self.write];
+        for (own, (_, more)) in own.into_iter().zip(lane.waits()) {
+            own.add_gain(&Waits::default(), more);
+        }
+        self.name = lane.name;
+    }
+
+    /// Each kind of wait, with its name.
+    pub fn waits(&self) -> [(&'static str, &Waits); 3] {
+        [("peer", &self.peer), ("flash", &self.flash), ("write", &self.write)]
+    }
+}
+
 /// A histogram. Bucket `n` has the waits below 2ⁿ µs that no earlier one has, and the last the rest.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Waits {

@@ -8,6 +8,7 @@ pub mod lanes;
 mod merge;
 mod status;
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ pub use self::status::{
     Calls, Counters, Duty, LaneStatus, NodeStatus, ResyncProgress, ServerStatus, ShardStatus,
     VolumeUse,
 };
+use crate::activity::VolumeWaits;
 use crate::snapshot::{CutRow, CutStep, Fold, Folded};
 use crate::{BlockAddr, Checksum, NodeId, Serial, ServerId, ShardId, Token, Version, VolumeId};
 
@@ -100,6 +102,9 @@ pub enum Query {
     Cut(Vec<VolumeId>, CutStep),
     /// Only an administrator may ask. Answered by [`Answer::Folded`]. Since version 7.
     Fold(Fold),
+    /// A page of the volumes and snapshots, from this id on. Answered by [`Answer::Waits`].
+    /// Since version 7.
+    Waits(VolumeId),
 }
 
 /// The most snapshots that can share a moment.
@@ -170,6 +175,8 @@ pub enum Answer {
     Cuts(Vec<CutRow>),
     /// See [`Query::Fold`]. Since version 7.
     Folded(Folded),
+    /// See [`Query::Waits`]. A page that is not full is the last. Since version 7.
+    Waits(BTreeMap<VolumeId, VolumeWaits>),
 }
 
 impl Answer {

@@ -2,7 +2,7 @@
 //!
 //! It has its own threads and port, and learns all that it shows by asking its process as a tool
 //! would. So it shares no lock with the data path, and it sees a stuck process as callers do. It
-//! shows counts and states only: no name of a volume or a node, and no block. The figures go only
+//! shows counts, states and the names of volumes and credentials, but no block. The figures go only
 //! to a caller with one of the cluster file's tokens, unless the file opens them to all.
 
 mod coordinator;

@@ -1,13 +1,16 @@
 //! A storage server's health and figures.
 
+use std::collections::BTreeMap;
+
 use onecopy_cluster::{ClusterFile, Role, ServerEntry};
 use onecopy_inspect::{ServerState, damaged_copies};
 use onecopy_net::NetError;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
-use onecopy_wire::BLOCK_SIZE;
+use onecopy_wire::activity::VolumeWaits;
 use onecopy_wire::inspect::{
     Answer, Counters, Duty, Progress, Query, ServerStatus, Task, VolumeUse,
 };
+use onecopy_wire::{BLOCK_SIZE, VolumeId};
 
 use crate::metrics::{Figure, Metrics};
 use crate::{Health, Reading};
@@ -21,16 +24,18 @@ const DUTIES: [(&str, Duty); 6] = [
     ("behind", Duty::Behind),
 ];
 
+type WaitsByVolume = BTreeMap<VolumeId, VolumeWaits>;
+
 /// Keeps its connection, so that the server's thread is spared a handshake at each look.
 pub fn reader(file: ClusterFile, entry: ServerEntry) -> impl FnMut() -> Reading {
     let mut link = None;
     move || {
         let mut metrics = Metrics::of("server", entry.id.0);
         let health = match ask(&file, &entry, &mut link) {
-            Ok(status) => {
+            Ok((status, waits)) => {
                 add_state(&mut metrics, &status);
                 add_damage(&mut metrics, &status);
-                add_volumes(&mut metrics, &status);
+                add_volumes(&mut metrics, &status, &waits);
                 add_background(&mut metrics, &status);
                 add_totals(&mut metrics, &status.counters);
                 health(&status)
@@ -45,7 +50,7 @@ fn ask(
     file: &ClusterFile,
     entry: &ServerEntry,
     link: &mut Option<ServerClient>,
-) -> Result<ServerStatus, Health> {
+) -> Result<(ServerStatus, WaitsByVolume), Health> {
     let trouble = |error| match error {
         NetError::TimedOut => Health::Stuck,
         other => Health::Unready(format!("it is starting or stopping: {other}")),
@@ -63,8 +68,21 @@ fn ask(
     let Answer::Status(status) = client.ask(&Query::Status).map_err(trouble)? else {
         return Err(Health::Unready("it gave no status".into()));
     };
+    let waits = ask_waits(&mut client).map_err(trouble)?;
     *link = Some(client);
-    Ok(*status)
+    Ok((*status, waits))
+}
+
+/// A server with a hung lane gives none.
+fn ask_waits(client: &mut ServerClient) -> Result<WaitsByVolume, NetError> {
+    let (mut all, mut next) = (WaitsByVolume::new(), Some(VolumeId(0)));
+    while let Some(from) = next
+        && let Answer::Waits(page) = client.ask(&Query::Waits(from))?
+    {
+        next = page.keys().nth(VolumeWaits::PAGE - 1).map(|last| VolumeId(last.0 + 1));
+        all.extend(page);
+    }
+    Ok(all)
 }
 
 fn health(status: &ServerStatus) -> Health {
@@ -171,10 +189,20 @@ fn add_damage(metrics: &mut Metrics, status: &ServerStatus) {
     }
 }
 
-fn add_volumes(metrics: &mut Metrics, status: &ServerStatus) {
+fn add_volumes(metrics: &mut Metrics, status: &ServerStatus, waits: &WaitsByVolume) {
+    let labels = |id: &VolumeId| {
+        let name = waits.get(id).map(|it| ("name", it.name.clone()));
+        Vec::from_iter([("volume", id.0.to_string())].into_iter().chain(name))
+    };
+    let histograms = waits.iter().flat_map(|(id, volume)| {
+        volume.waits().into_iter().filter(|(_, it)| it.count() > 0).map(move |(tier, it)| {
+            ([labels(id), vec![("tier", tier.into())]].concat(), Figure::Histogram(Box::new(*it)))
+        })
+    });
+    let help = "The time that a volume's requests spent in the server, but for RAM hits";
+    metrics.add_labelled("volume_wait_seconds", help, histograms.collect());
     let mut add = |name, help, figure: fn(&VolumeUse) -> Figure| {
-        let rows =
-            status.volumes.iter().map(|(id, it)| (vec![("volume", id.0.to_string())], figure(it)));
+        let rows = status.volumes.iter().map(|(id, it)| (labels(id), figure(it)));
         metrics.add_labelled(name, help, rows.collect());
     };
     add("volume_used_bytes", "A volume's blocks in the shards that it leads", |it| {

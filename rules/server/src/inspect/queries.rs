@@ -35,6 +35,9 @@ impl Server {
     pub fn inspect(&self, io: &ServerIo<'_>, query: &Query) -> Answer {
         match *query {
             Query::Status => Answer::Status(Box::new(self.status(io))),
+            Query::Waits(from) => {
+                Answer::Waits(self.host.by_volume.waits_from(from, &self.host.volumes))
+            }
             Query::Ram(ref scope) => Answer::Frames(self.ram_page(io, scope)),
             Query::Frames(node, _) | Query::LastHeard { by: Some(node), .. } => {
                 Answer::Unavailable(format!("node {node} is not connected to this server"))

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use onecopy_wire::activity::{VolumeWaits, Waits};
 use onecopy_wire::inspect::{Calls, VolumeUse};
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{BlockAddr, Time, VolumeId};
@@ -13,6 +14,8 @@ const SECOND: Duration = Duration::from_secs(1);
 pub(crate) struct VolumeCounters {
     /// Each has its place before its first request, so that counting allocates nothing.
     by_id: BTreeMap<VolumeId, Counts>,
+    /// Apart, so that a RAM hit touches none of it.
+    waits: BTreeMap<VolumeId, Box<VolumeWaits>>,
     second_began: Time,
 }
 
@@ -33,6 +36,27 @@ impl VolumeCounters {
         self.by_id.retain(|&id, _| volumes.origin(id).is_some());
         let snapshots = volumes.snapshots.0.values().flatten().map(|it| &it.id);
         volumes.by_id.keys().chain(snapshots).for_each(|&id| _ = self.by_id.entry(id).or_default());
+        self.waits.retain(|id, _| self.by_id.contains_key(id));
+    }
+
+    pub fn note_wait(
+        &mut self,
+        addr: BlockAddr,
+        wait: Duration,
+        kind: impl FnOnce(&mut VolumeWaits) -> &mut Waits,
+    ) {
+        if self.by_id.contains_key(&addr.volume()) {
+            kind(self.waits.entry(addr.volume()).or_default()).add(wait, 1);
+        }
+    }
+
+    /// A page of them, with their names.
+    pub fn waits_from(&self, from: VolumeId, volumes: &Volumes) -> BTreeMap<VolumeId, VolumeWaits> {
+        let named = self.by_id.range(from..).filter_map(|(&id, _)| {
+            let waits = self.waits.get(&id).map(|it| (**it).clone()).unwrap_or_default();
+            Some((id, VolumeWaits { name: volumes.name_of(id)?, ..waits }))
+        });
+        named.take(VolumeWaits::PAGE).collect()
     }
 
     pub fn count(&mut self, addr: BlockAddr, add: impl FnOnce(&mut Calls)) {

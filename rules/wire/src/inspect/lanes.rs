@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::activity::VolumeWaits;
 use crate::inspect::{Answer, AsideCopy, Query, Scope};
 
 /// A cursor's bits from this one on are its lane.
@@ -61,6 +62,12 @@ fn add(mut sum: Answer, more: Answer) -> Answer {
             AsideCopy::cut_to_page(sum);
         }
         (Answer::Cuts(sum), Answer::Cuts(more)) => sum.extend(more),
+        (Answer::Waits(sum), Answer::Waits(more)) => {
+            more.into_iter().for_each(|(id, it)| sum.entry(id).or_default().add_lane(it));
+            while sum.len() > VolumeWaits::PAGE {
+                sum.pop_last();
+            }
+        }
         (Answer::LastHeard(sum), Answer::LastHeard(more)) => {
             *sum = sum.iter().copied().chain(more).min()
         }

@@ -283,6 +283,7 @@ impl World {
             | Query::Cut(..)
             | Query::Fold(_)
             | Query::Aside(_)
+            | Query::Waits(_)
             | Query::Replaced(..) => {
                 unreachable!("a scan reads no block")
             }

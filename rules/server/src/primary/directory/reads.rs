@@ -283,6 +283,10 @@ impl Directory {
             let Activity { peer, flash, .. } = &mut cx.host.activity;
             let waits = if source == Source::Peer { peer } else { flash };
             waits.add(cx.now - caller.arrived, 1);
+            cx.host.by_volume.note_wait(addr, cx.now - caller.arrived, |it| match source {
+                Source::Peer => &mut it.peer,
+                _ => &mut it.flash,
+            });
             cx.reply(caller, grant, Reply::Block { version, source, content });
         }
         if let Some(landing @ (Landing::ReaderOrRam | Landing::Shared)) = landing {

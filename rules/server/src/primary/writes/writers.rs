@@ -95,6 +95,7 @@ impl Primary {
         cx.host.counters.count_write(stored - caller.arrived, cx.now - stored);
         cx.host.by_volume.count(addr, |it| it.writes += 1);
         cx.host.activity.write.add(cx.now - caller.arrived, 1);
+        cx.host.by_volume.note_wait(addr, cx.now - caller.arrived, |it| &mut it.write);
         let grant = write.content().filter(|_| !held.has(addr)).and_then(|content| {
             // The node whose turn is next would have to fetch it from this one, and recall it.
             let readers = readers.or(turns.bars(caller.sender.conn, addr).then(Default::default));
