@@ -5,6 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::lanes::ServerLane;
+use crate::version::Since;
 use crate::{LaneId, Member, NodeId, ServerId, Time};
 
 /// The most nodes that observe a server.
@@ -27,6 +28,9 @@ pub struct Report {
     pub observers: Vec<(NodeId, Duration)>,
     /// The best of the last few, of each one whose calls wait.
     pub least_lags: Vec<(NodeId, Duration)>,
+    /// The partners that it goes on without, and what a leader held against each. A new one has
+    /// no other way to name them.
+    pub past_verdicts: Since<7, Vec<(Member, Evidence)>>,
 }
 
 /// The evidence on one link between partners.
@@ -42,6 +46,10 @@ pub struct Dispute {
     pub lag: Duration,
     /// The link is silent, or answers too late for a lease.
     pub has_failed: bool,
+    /// An answer has lately been late, though the lanes at both ends had time to spare.
+    pub is_delayed: Since<7, bool>,
+    /// The link had long been punctual, and now brings nothing to a lane that has time to spare.
+    pub fell_silent: Since<7, bool>,
     /// How many nodes echo a block here and reach the partner by no way, if it hears fewer.
     pub missed_by: u32,
     /// The partner is saturated at a small part of its baseline, and the author is not.
@@ -134,6 +142,8 @@ pub struct Judgement {
     pub made: Time,
     /// On the disputes that are decided in the author's favour.
     pub verdicts: Vec<(ServerLane, Verdict)>,
+    /// What decided each of those.
+    pub evidence: Since<7, Vec<(ServerLane, Evidence)>>,
 }
 
 /// What a lane may do about a partner, for as long as their dispute lasts.

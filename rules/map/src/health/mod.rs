@@ -74,7 +74,8 @@ impl Judge {
         let known =
             report.disputes.iter().filter(|it| map.servers.by_id.contains_key(&it.partner.server));
         let verdicts = known.filter_map(verdict).collect();
-        Judgement { lane: report.lane, answers: report.sent, made: now, verdicts }
+        let evidence = Default::default();
+        Judgement { lane: report.lane, answers: report.sent, made: now, verdicts, evidence }
     }
 
     /// A majority of the coordinators has sent back a block that left the leader at this time.

@@ -40,6 +40,8 @@ impl Court {
             began: Time::ZERO,
             lag: LATE,
             has_failed,
+            is_delayed: Default::default(),
+            fell_silent: Default::default(),
             shortfall,
         };
         let report = Report {
@@ -50,6 +52,7 @@ impl Court {
             disputes: vec![dispute],
             observers: self.observers.clone(),
             least_lags: Vec::new(),
+            past_verdicts: Default::default(),
         };
         let shards = self.shards.clone().unwrap_or_else(|| [0, 1].map(shard_with).into());
         let servers = Servers { revision: 1, by_id };

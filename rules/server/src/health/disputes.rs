@@ -35,6 +35,7 @@ impl Shards {
             disputes,
             observers: host.health.observers.lags(&host.stalls),
             least_lags: host.health.observers.least_lags(),
+            past_verdicts: Default::default(),
         });
     }
 
@@ -79,6 +80,8 @@ impl Shards {
             began,
             lag,
             has_failed,
+            is_delayed: Default::default(),
+            fell_silent: Default::default(),
             missed_by,
             shortfall,
             narrow,

@@ -135,7 +135,8 @@ impl Shards {
         let from_majority = self.leases_to_pass(cx, sender, &beat, given.keys());
         cx.host.partners.link_mut(peer).leases.given = given;
         let (asked, roster_revision) = (beat.sent, beat.roster_revision);
-        let leased = Leased { asked, roster_revision, changes, from_majority };
+        let at_ease_for = Since::default();
+        let leased = Leased { asked, roster_revision, changes, from_majority, at_ease_for };
         cx.tell_peer(peer, &PeerMessage::Leased(leased));
     }
 
@@ -146,7 +147,7 @@ impl Shards {
         sender: Member,
         leased: Leased,
     ) {
-        let Leased { asked, roster_revision, changes, from_majority } = leased;
+        let Leased { asked, roster_revision, changes, from_majority, .. } = leased;
         let partner = cx.host.partners.link_mut(peer);
         partner.health.note_answer(cx.now, asked);
         cx.host.pacer.note_queue(cx.now, peer, partner.health.queue());
