@@ -121,6 +121,14 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::OutdatedClients(id) => {
             read(node, |it| Answer::OutdatedClients(it.state.has_outdated_clients(id))).await
         }
+        Call::Mark(earlier) => {
+            let has_passed = |it: &Ledger| earlier.is_none_or(|mark| it.has_passed(mark));
+            read(node, |it| Answer::Mark(has_passed(it).then(|| it.mark()))).await
+        }
+        Call::StillReading(snapshot) => {
+            node.readers.note(snapshot, node.uptime());
+            read(node, |_| Answer::StillReading).await
+        }
         Call::HighestId => read(node, |ledger| Answer::HighestId(ledger.highest_id)).await,
         Call::Tunnel(_) | Call::Gather => Err(OWN_CONNECTION.into()),
         Call::ChangeVoters(next) => succession::change(node, next).await,

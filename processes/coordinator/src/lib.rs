@@ -7,6 +7,7 @@
 //! When the set of coordinators changes, the old and the new never both commit (see `succession`).
 //! Writes are witnessed outside Raft, by each coordinator for itself (see `note_lanes` and `witness`).
 
+mod abandoned;
 mod answering;
 mod builds;
 mod bundles;

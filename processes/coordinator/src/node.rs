@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use crate::abandoned::{self, Readers};
 use crate::builds::Linked;
 use crate::command::{Command, Stamped};
 use crate::consensus::{self, LEADER_SILENCE, PEER_TIMEOUT, Raft, Types};
@@ -76,6 +77,7 @@ pub struct Node {
     pub heartbeats: Heartbeats,
     pub judge: Mutex<Judge>,
     pub disks: Disks,
+    pub readers: Readers,
     born: tokio::time::Instant,
     pub round_trips: RoundTrips,
     pub echoes: Echoes,
@@ -137,6 +139,7 @@ impl Node {
             heartbeats: Heartbeats::default(),
             judge: Mutex::default(),
             disks: Disks::default(),
+            readers: Readers::default(),
             born: tokio::time::Instant::now(),
             round_trips: RoundTrips::default(),
             echoes: Echoes::default(),
@@ -198,6 +201,7 @@ impl Node {
             never = self.proposals.commit_in_batches(self) => match never {},
             never = floors::copy_while_leading(self) => match never {},
             never = space::plan_while_leading(self) => match never {},
+            never = abandoned::delete_while_leading(self) => match never {},
             never = succession::hand_over_once_closed(self) => match never {},
         }
     }

@@ -123,7 +123,7 @@ fn failed(dir: &DataDir, cause: io::Error) -> DataDirError {
 
 fn encode(number: u64, known: &LastKnown) -> Vec<u8> {
     match Snapshots::of(known.volumes.as_ref()) {
-        none if none.0.is_empty() => record::encode(&(number, known)),
+        none if none == Snapshots::default() => record::encode(&(number, known)),
         snapshots => record::encode_as(WITH_SNAPSHOTS, &(number, known, snapshots)),
     }
 }

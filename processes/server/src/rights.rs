@@ -37,7 +37,9 @@ pub fn limits(links: &Links<Remote>, link: LinkId) -> Option<&Access> {
 
 /// It may ask which blocks of its own volumes hold data, as it could learn that by reading them.
 pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
-    let Query::Stored { volume, after, .. } = query else { return false };
+    let (Query::Stored { volume, after, .. } | Query::Changed { volume, after, .. }) = query else {
+        return false;
+    };
     after.is_none_or(|it| it.volume() == *volume)
         && server.volumes().origin(*volume).is_none_or(|it| access.volumes.contains(&it.name))
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use onecopy_wire::map::{
     Change, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
 };
+use onecopy_wire::rewrite::Rewrite;
 use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId, Version, VolumeId};
@@ -71,6 +72,8 @@ pub enum MapEdit {
     /// Adds, replaces or removes a volume's snapshot, by its id. The volumes' revision rises by an
     /// edit of its own. Since version 7.
     Snapshot(VolumeId, VolumeId, Option<Snapshot>),
+    /// Replaces or removes what is known of a volume's rewrite, in the same way. Since version 7.
+    Rewrite(VolumeId, Option<Box<Rewrite>>),
 }
 
 impl MapState {
@@ -141,6 +144,7 @@ impl MapState {
         let stranded = changed_or_gone(&self.stranded.0, &stranded.0);
         let [old, new] = [&self.map, map].map(|it| snapshots_by_id(&it.volumes));
         let snapshots = changed_or_gone(&old, &new);
+        let rewrites = changed_or_gone(&self.map.volumes.rewrites.0, &map.volumes.rewrites.0);
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
@@ -156,6 +160,7 @@ impl MapState {
             .chain(awaited.map(|(id, why)| MapEdit::Awaited(id, why)))
             .chain(stranded.map(|(id, it)| MapEdit::Stranded(id, it)))
             .chain(snapshots.map(|((of, id), it)| MapEdit::Snapshot(of, id, it.cloned())))
+            .chain(rewrites.map(|(id, it)| MapEdit::Rewrite(id, it.map(Box::new))))
             .collect()
     }
 
@@ -203,6 +208,8 @@ impl MapState {
                     map.volumes.snapshots.0.remove(&volume);
                 }
             }
+            MapEdit::Rewrite(id, Some(it)) => _ = map.volumes.rewrites.0.insert(id, *it),
+            MapEdit::Rewrite(id, None) => _ = map.volumes.rewrites.0.remove(&id),
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
         }

@@ -17,6 +17,7 @@ mod orders;
 mod placement;
 mod refusal;
 pub mod restore;
+mod rewrites;
 pub mod runs;
 mod servers;
 mod snapshots;
@@ -44,6 +45,7 @@ use self::members::{admits, raise_floor, set_members};
 pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
+pub use self::rewrites::{RewriteEdit, check_open};
 pub use self::servers::NewServer;
 pub use self::snapshots::{Cutting, Progress, SnapshotEdit};
 use self::space::Reports;
@@ -151,8 +153,14 @@ impl MapState {
     fn edit_volume(&mut self, volume: &VolumeRef, edit: VolumeEdit) -> Result<Volume, Refusal> {
         let attached = self.map.volumes.attachment(volume.id).map(|it| it.node);
         let last = attached.or(self.detachers.0.get(&volume.id).copied());
+        self.check_closure(volume, edit)?;
+        // One tool that follows another has no clients.
+        let is_tool = self.map.volumes.closure(volume.id).is_some();
         let volume = volumes::apply(&mut self.map, volume, edit, last)?;
-        self.note_stranded(volume.id, edit, attached.is_some());
+        self.end_closure(volume.id, edit);
+        if !is_tool || !matches!(edit, VolumeEdit::Attach { .. }) {
+            self.note_stranded(volume.id, edit, attached.is_some());
+        }
         let Since(detachers) = &mut self.detachers;
         match edit {
             VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } => {
@@ -183,6 +191,7 @@ impl MapState {
             Action::CreateVolume { .. }
             | Action::CreateCompressedVolume { .. }
             | Action::Volume { .. }
+            | Action::Rewrite { .. }
             | Action::Snapshot { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. } | Action::AcceptLoss { server, .. } => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
@@ -199,6 +208,7 @@ impl MapState {
     fn has_left_volume_alone(&self, order: &Order) -> bool {
         let (Action::Volume { volume: VolumeRef { name, .. }, .. }
         | Action::Snapshot { volume: VolumeRef { name, .. }, .. }
+        | Action::Rewrite { volume: VolumeRef { name, .. }, .. }
         | Action::CreateVolume { name, .. }
         | Action::CreateCompressedVolume { name, .. }) = &order.action
         else {
@@ -246,6 +256,11 @@ impl MapState {
             }
             Action::Snapshot { ref volume, ref edit } => {
                 let volume = self.edit_snapshots(volume, edit, unix_seconds)?;
+                update.volumes = Some(self.map.volumes.clone());
+                Outcome::Volume(volume)
+            }
+            Action::Rewrite { ref volume, node, ref edit } => {
+                let volume = self.edit_rewrite(volume, node, edit)?;
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
             }

@@ -2,10 +2,10 @@
 
 use onecopy_wire::map::Volume;
 use onecopy_wire::version::ClusterVersion;
-use onecopy_wire::{Serial, ServerId, ShardId};
+use onecopy_wire::{NodeId, Serial, ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
-use super::{LossReport, NewServer, SnapshotEdit, Succession, VolumeEdit, VolumeRef};
+use super::{LossReport, NewServer, RewriteEdit, SnapshotEdit, Succession, VolumeEdit, VolumeRef};
 
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,6 +71,15 @@ pub enum Action {
         volume: VolumeRef,
         /// The change.
         edit: SnapshotEdit,
+    },
+    /// A step of a rollback, or of a copy from another cluster. Since version 7.
+    Rewrite {
+        /// The volume.
+        volume: VolumeRef,
+        /// The tool's node.
+        node: NodeId,
+        /// The step.
+        edit: RewriteEdit,
     },
 }
 

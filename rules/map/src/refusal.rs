@@ -91,4 +91,24 @@ pub enum Refusal {
     /// Since version 7.
     #[error("the volume has snapshots; delete those first, as by `onecopy snapshot delete {0}`")]
     HasSnapshot(String),
+    /// Since version 7.
+    #[error(
+        "volume '{0}' is a replica of one in another cluster; to use it, run `onecopy volume promote {0}`"
+    )]
+    Replica(String),
+    /// Since version 7.
+    #[error(
+        "volume '{0}' is closed until its rollback or promotion ends; if that was interrupted, run it again"
+    )]
+    RollingBack(String),
+    /// Since version 7.
+    #[error(
+        "volume '{0}' is no replica, or has been promoted; `onecopy volume list` shows replicas"
+    )]
+    NoReplica(String),
+    /// Since version 7.
+    #[error(
+        "replica '{0}' has yet to receive a whole moment; let `onecopy volume replicate` finish"
+    )]
+    NoWholeMoment(String),
 }

@@ -8,6 +8,7 @@ mod convert;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use onecopy_wire::rewrite::Rewrite;
 use onecopy_wire::{Incarnation, NodeId, Serial, ServerId, ShardId, Term, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -97,9 +98,12 @@ pub enum SnapshotState {
     Deleted,
 }
 
-/// Each volume's. A file has them beside its [`Volumes`].
+/// Each volume's, and what has come with them. A file has them beside its [`Volumes`].
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Snapshots(pub BTreeMap<VolumeId, Vec<Snapshot>>);
+pub struct Snapshots {
+    pub lists: BTreeMap<VolumeId, Vec<Snapshot>>,
+    pub rewrites: BTreeMap<VolumeId, Rewrite>,
+}
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Attachment {

@@ -101,10 +101,15 @@ pub(super) fn apply(
         VolumeEdit::VictimCache(victim_cache) => Volume { victim_cache, ..old },
         VolumeEdit::Compression(compression) => Volume { compression, ..old },
         VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..old },
-        VolumeEdit::Delete => match volumes.snapshots_of(*id).first() {
-            Some(oldest) => return Err(Refusal::HasSnapshot(format!("{name}@{}", oldest.name))),
-            None => attached_to(old, None)?,
-        },
+        VolumeEdit::Delete => {
+            match volumes.snapshots_of(*id).iter().find(|it| !it.is_temporary()) {
+                Some(oldest) => {
+                    return Err(Refusal::HasSnapshot(format!("{name}@{}", oldest.name)));
+                }
+                None if volumes.closure(*id).is_some() => old,
+                None => attached_to(old, None)?,
+            }
+        }
         VolumeEdit::Attach { node, replacing } => attach(old, node, replacing)?,
         VolumeEdit::Reattach { node, after } if last_attached == Some(after) => {
             attach(old.clone(), node, old.attachment)?
@@ -117,6 +122,7 @@ pub(super) fn apply(
     };
     if edit == VolumeEdit::Delete {
         volumes.by_id.remove(id);
+        volumes.snapshots.0.remove(id);
     } else {
         volumes.by_id.insert(*id, volume.clone());
     }
@@ -185,7 +191,7 @@ pub(super) fn whole(volume: Volume) -> Result<Volume, Refusal> {
     if volume.importing { Err(Refusal::Importing(volume.name)) } else { Ok(volume) }
 }
 
-fn resized(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {
+pub(super) fn resized(volume: Volume, blocks: u64) -> Result<Volume, Refusal> {
     check_size(blocks)?;
     if volume.shrinking && blocks > volume.blocks {
         return Err(Refusal::StillShrinking(volume.name));

@@ -527,6 +527,12 @@ pub enum Guard {
     FoldSkipsShadowed,
     /// 95: a loss makes every snapshot doubtful.
     LossDoubtsSnapshots,
+    /// 130: a list of changes has the discarded blocks too.
+    ChangesShowDiscards,
+    /// 132: only its tool attaches a closed volume.
+    ClosureBarsUsers,
+    /// 134: a replica's source must have been promoted later than a volume that it overwrites.
+    OnlyLatestPromotedOverwrites,
     /// 80: other lanes cease to lend a hot block before its copy leaves RAM.
     HotBlockGoesWithCopy,
     /// 80: they lend it only under its primary's lease.

@@ -105,6 +105,20 @@ pub enum Query {
     /// A page of the volumes and snapshots, from this id on. Answered by [`Answer::Waits`].
     /// Since version 7.
     Waits(VolumeId),
+    /// As [`Self::Stored`], of the blocks under this very id that have a version above `since`.
+    /// Discarded ones are listed too. Since version 7.
+    Changed {
+        /// A shard that the server leads.
+        shard: ShardId,
+        /// The volume, or a snapshot for its marker.
+        volume: VolumeId,
+        /// The range.
+        blocks: Range<u64>,
+        /// The shard's cut.
+        since: Version,
+        /// Where the page before ended.
+        after: Option<BlockAddr>,
+    },
 }
 
 /// The most snapshots that can share a moment.
@@ -143,7 +157,7 @@ pub enum Answer {
     Versions(Vec<Option<Version>>),
     /// See [`Query::Digests`].
     Digests(Vec<u64>),
-    /// See [`Query::PastEnd`] and [`Query::Stored`].
+    /// See [`Query::PastEnd`], [`Query::Stored`] and [`Query::Changed`].
     Blocks {
         /// This page, with each block's version. It may be empty though more follow.
         rows: Vec<(BlockAddr, Version)>,

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::attachment::Attachment;
 use crate::former::Former;
+use crate::rewrite::Rewrite;
 use crate::snapshot::Snapshot;
 use crate::version::{ClusterVersion, Since};
 use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeId};
@@ -266,6 +267,9 @@ pub struct Volumes {
     /// For each of them that has any, oldest first.
     #[serde(default)]
     pub snapshots: Since<7, BTreeMap<VolumeId, Vec<Snapshot>>>,
+    /// For each that is closed, or has been a replica.
+    #[serde(default)]
+    pub rewrites: Since<7, BTreeMap<VolumeId, Rewrite>>,
 }
 
 impl Volumes {

@@ -18,8 +18,8 @@ impl Version {
     /// No block ever has it.
     pub const UNKNOWN: Self = Self(u64::MAX);
 
-    /// As a discard's condition, in a volume that is being imported: the block becomes lost. Anywhere
-    /// else it never holds. Since version 7.
+    /// As a discard's condition, in a volume that is being imported or is closed: the block becomes
+    /// lost. Anywhere else it never holds. Since version 7.
     pub const AS_LOST: Self = Self::UNKNOWN;
 
     /// As a write's condition: the block has this version, and is lost. A repair keeps the version,

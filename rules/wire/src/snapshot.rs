@@ -40,6 +40,11 @@ impl Snapshot {
     /// The most blocks that its volume can have. The markers lie past them.
     pub const MAX_BLOCKS: u64 = BlockAddr::MAX_BLOCKS - (1 << u32::BITS);
 
+    /// How a temporary one's name begins.
+    pub const TEMPORARY: &str = ".";
+    /// How that of a replica's whole moment does. A closed volume gets no other snapshot.
+    pub const MOMENT: &str = ".moment-";
+
     /// Where the snapshot with this id has its marker in a shard.
     pub const fn marker(id: VolumeId, shard: ShardId) -> BlockAddr {
         BlockAddr::new(id, Self::MAX_BLOCKS + shard.0 as u64)
@@ -48,6 +53,11 @@ impl Snapshot {
     /// Whether blocks are kept for it.
     pub fn is_live(&self) -> bool {
         self.state != SnapshotState::Deleted
+    }
+
+    /// Whether it is a tool's own. The coordinators delete it once nothing needs it.
+    pub fn is_temporary(&self) -> bool {
+        self.name.starts_with(Self::TEMPORARY)
     }
 
     /// Whether users can open it.

@@ -1,7 +1,8 @@
 //! An operator's calls that read and change volumes.
 
 use onecopy_map_rules::{
-    Action, Order, Outcome, Refusal, SnapshotEdit, VolumeEdit, VolumeRef, check_volume_name,
+    Action, Order, Outcome, Refusal, RewriteEdit, SnapshotEdit, VolumeEdit, VolumeRef,
+    check_volume_name,
 };
 use onecopy_os::random;
 use onecopy_wire::attachment::Attachment;
@@ -10,7 +11,7 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, VolumeId};
 
 use super::{Control, ControlError, wrong_answer};
-use crate::messages::{Answer, Call};
+use crate::messages::{Answer, Call, MapMark};
 
 impl Control {
     /// Every volume.
@@ -205,6 +206,29 @@ impl Control {
         edit: SnapshotEdit,
     ) -> Result<Volume, ControlError> {
         as_volume(self.order(Action::Snapshot { volume: volume.into(), edit })?)
+    }
+
+    /// Keeps a temporary snapshot for another while.
+    pub fn still_reading(&self, snapshot: VolumeId) -> Result<(), ControlError> {
+        self.racers.call(Call::StillReading(snapshot), self.deadline()).map(drop)
+    }
+
+    /// How far the map has got, unless it does not descend from `earlier`.
+    pub fn mark(&self, earlier: Option<MapMark>) -> Result<Option<MapMark>, ControlError> {
+        match self.racers.call(Call::Mark(earlier), self.deadline())? {
+            Answer::Mark(mark) => Ok(mark),
+            _ => Err(wrong_answer()),
+        }
+    }
+
+    /// Takes a step of a rollback or of a replica's copy, for the tool with this node.
+    pub fn rewrite(
+        &self,
+        volume: impl Into<VolumeRef>,
+        node: NodeId,
+        edit: RewriteEdit,
+    ) -> Result<Volume, ControlError> {
+        as_volume(self.order(Action::Rewrite { volume: volume.into(), node, edit })?)
     }
 
     fn edit(&self, volume: impl Into<VolumeRef>, edit: VolumeEdit) -> Result<Volume, ControlError> {

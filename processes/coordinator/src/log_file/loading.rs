@@ -112,6 +112,7 @@ impl From<stored::MapEdit> for MapEdit {
             Detacher(volume, node) => Self::Detacher(volume, node),
             Awaited(server, why) => Self::Awaited(server, why),
             Stranded(volume, clients) => Self::Stranded(volume, clients),
+            Rewrite(volume, it) => Self::Rewrite(volume, it),
             Snapshot(volume, id, it) => Self::Snapshot(volume, id, it.map(Into::into)),
         }
     }

@@ -120,6 +120,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::Detacher(volume, node) => Self::Detacher(volume, node),
             MapEdit::Awaited(server, why) => Self::Awaited(server, why),
             MapEdit::Stranded(volume, clients) => Self::Stranded(volume, clients),
+            MapEdit::Rewrite(volume, ref it) => Self::Rewrite(volume, it.clone()),
             MapEdit::Snapshot(volume, id, ref it) => {
                 Self::Snapshot(volume, id, it.as_ref().map(Into::into))
             }

@@ -11,6 +11,7 @@ use onecopy_cluster::Address;
 use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Snapshot, Volume};
 use onecopy_map_rules::{Doubt, Stranded};
 use onecopy_wire::history::HistoryId;
+use onecopy_wire::rewrite::Rewrite;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -123,6 +124,8 @@ pub enum MapEdit {
     Stranded(VolumeId, Option<Stranded>),
     /// Since version 7.
     Snapshot(VolumeId, VolumeId, Option<Snapshot>),
+    /// Since version 7.
+    Rewrite(VolumeId, Option<Box<Rewrite>>),
 }
 
 #[derive(Serialize, Deserialize)]

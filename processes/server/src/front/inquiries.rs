@@ -70,6 +70,7 @@ impl Front {
             Query::Digests(shard)
             | Query::PastEnd { shard, .. }
             | Query::Stored { shard, .. }
+            | Query::Changed { shard, .. }
             | Query::Damaged { shard, .. }
             | Query::Fold(Fold { shard, .. })
             | Query::Checksums(shard, _)
@@ -147,7 +148,7 @@ impl Front {
             || self.links.peer(tool).is_some_and(|it| it.holder.check_inspector().is_ok());
         match query {
             // The lane knows the volume's name.
-            Query::Stored { .. } => Ok(()),
+            Query::Stored { .. } | Query::Changed { .. } => Ok(()),
             _ if rights::limits(&self.links, tool).is_some() => Err(rights::NO_INSPECTOR.into()),
             Query::Ram(Scope::Blocks(blocks))
             | Query::Frames(_, Scope::Blocks(blocks))

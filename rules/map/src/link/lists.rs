@@ -24,6 +24,8 @@ pub struct Basis {
     deleted: Vec<VolumeId>,
     /// Those that have lost their last snapshot.
     without_snapshots: Vec<VolumeId>,
+    /// Those that are no longer closed or paired.
+    without_rewrite: Vec<VolumeId>,
     servers: u64,
 }
 
@@ -48,9 +50,10 @@ impl Lists {
     pub fn shorten(&self, update: &mut MapUpdate) -> Option<Basis> {
         let (volumes, servers) = (self.volumes.revision, self.servers.revision);
         let mut basis = Basis { volumes, servers, ..Basis::default() };
-        if let Some(Volumes { by_id, snapshots, .. }) = &mut update.volumes {
+        if let Some(Volumes { by_id, snapshots, rewrites, .. }) = &mut update.volumes {
             basis.deleted = drop_known(by_id, &self.volumes.by_id);
             basis.without_snapshots = drop_known(&mut snapshots.0, &self.volumes.snapshots.0);
+            basis.without_rewrite = drop_known(&mut rewrites.0, &self.volumes.rewrites.0);
         }
         if let Some(Servers { by_id, .. }) = &mut update.servers {
             assert_eq!(drop_known(by_id, &self.servers.by_id), [], "no server leaves the list");
@@ -64,7 +67,8 @@ impl Lists {
         update: &mut MapUpdate,
         basis: Option<Basis>,
     ) -> Result<(), OtherBasis> {
-        if let Some(Basis { volumes, deleted, without_snapshots, servers }) = basis {
+        if let Some(Basis { volumes, deleted, without_snapshots, without_rewrite, servers }) = basis
+        {
             // Another leader may have told it as much already.
             update.volumes.take_if(|it| it.revision <= self.volumes.revision);
             update.servers.take_if(|it| it.revision <= self.servers.revision);
@@ -73,9 +77,10 @@ impl Lists {
             {
                 return Err(OtherBasis);
             }
-            if let Some(Volumes { by_id, snapshots, .. }) = &mut update.volumes {
+            if let Some(Volumes { by_id, snapshots, rewrites, .. }) = &mut update.volumes {
                 add_known(by_id, &self.volumes.by_id, &deleted);
                 add_known(&mut snapshots.0, &self.volumes.snapshots.0, &without_snapshots);
+                add_known(&mut rewrites.0, &self.volumes.rewrites.0, &without_rewrite);
             }
             if let Some(Servers { by_id, .. }) = &mut update.servers {
                 add_known(by_id, &self.servers.by_id, &[]);

@@ -6,6 +6,7 @@ use onecopy_wire::VolumeId;
 use onecopy_wire::map::{Volume, Volumes};
 
 use super::{Findings, Survey};
+use crate::rewrites;
 
 /// Servers erase a volume whose id the map has passed and does not list, so each gets a name.
 pub(super) fn name(
@@ -43,8 +44,13 @@ pub(super) fn name(
             }
         }
     }
+    // A later id may be another thing's on the disks than in the list.
+    volumes.rewrites.0.retain(|id, _| *id <= last_proven && volumes.by_id.contains_key(id));
     for volume in volumes.by_id.values_mut() {
         volume.attachment = None;
+        if volumes.rewrites.0.get(&volume.id).is_some_and(|it| it.closure.is_some()) {
+            rewrites::keep_attached(volume, volumes.revision);
+        }
         let may_be_deleted = !is_current && !ends.contains_key(&volume.id);
         findings.empty.extend(may_be_deleted.then(|| volume.name.clone()));
         findings.importing.extend(volume.importing.then(|| volume.name.clone()));

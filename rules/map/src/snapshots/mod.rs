@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cutting::{Cutting, Progress};
 use super::volumes::{self, check_volume_name};
-use super::{MapState, Refusal, VolumeRef};
+use super::{MapState, Refusal, VolumeRef, check_open};
 
 /// A change to one volume's snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,9 @@ impl MapState {
         let volume = volumes::whole(volumes::find(volumes, volume)?)?;
         let mut all = volumes.snapshots_of(volume.id).to_vec();
         let state_of = |id| all.iter().find(|it| it.id == id).map(|it| it.state);
+        let needed = volumes.closure(volume.id).and_then(|it| it.snapshot);
         match *edit {
+            SnapshotEdit::Delete(id) if Some(id) == needed => check_open(volumes, volume.id)?,
             SnapshotEdit::Begin(ref name) => {
                 all.push(begin(volumes, (&volume, &all), name, unix_seconds)?);
             }
@@ -124,7 +126,11 @@ fn begin(
     name: &str,
     taken_at: u64,
 ) -> Result<Snapshot, Refusal> {
-    check_volume_name(name).map_err(|_| Refusal::BadSnapshotName(name.to_owned()))?;
+    check_volume_name(name.strip_prefix(Snapshot::TEMPORARY).unwrap_or(name))
+        .map_err(|_| Refusal::BadSnapshotName(name.to_owned()))?;
+    if !name.starts_with(Snapshot::MOMENT) {
+        check_open(volumes, volume.id)?;
+    }
     if others.last().is_some_and(|it| it.state == SnapshotState::Taking) {
         return Err(Refusal::SnapshotUnderWay(volume.name.clone()));
     } else if others.iter().any(|it| it.name == name && it.is_live()) {

@@ -116,21 +116,25 @@ impl From<&map::Volumes> for Volumes {
 
 impl From<Volumes> for map::Volumes {
     fn from(it: Volumes) -> Self {
-        let (by_id, snapshots) = (load_all(it.by_id), Default::default());
-        Self { revision: it.revision, last_id: it.last_id, by_id, snapshots }
+        let by_id = load_all(it.by_id);
+        Self { revision: it.revision, last_id: it.last_id, by_id, ..Self::default() }
     }
 }
 
 impl Snapshots {
     pub fn of(volumes: Option<&map::Volumes>) -> Self {
         let lists = volumes.into_iter().flat_map(|it| &it.snapshots.0);
-        Self(lists.map(|(&id, all)| (id, all.iter().map(Into::into).collect())).collect())
+        Self {
+            lists: lists.map(|(&id, all)| (id, all.iter().map(Into::into).collect())).collect(),
+            rewrites: volumes.map(|it| it.rewrites.0.clone()).unwrap_or_default(),
+        }
     }
 
     /// Gives them back to the volumes that they were stored beside.
     pub fn join(self, volumes: &mut map::Volumes) {
         let load = |all: Vec<Snapshot>| all.into_iter().map(Into::into).collect();
-        volumes.snapshots.0 = self.0.into_iter().map(|(id, all)| (id, load(all))).collect();
+        volumes.snapshots.0 = self.lists.into_iter().map(|(id, all)| (id, load(all))).collect();
+        volumes.rewrites.0 = self.rewrites;
     }
 }
 

@@ -1,17 +1,20 @@
-//! Tells tools which blocks of a volume hold data, a short page at a time.
+//! Tells tools which blocks of a volume hold data or have changed, a short page at a time.
 
 use std::iter;
 use std::ops::Range;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::inspect::{Answer, Duty, PAGE};
-use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::disk::{Disk, Stored};
 use crate::{Server, ServerIo};
 
 /// How many blocks are taken from the disk's index at once. The last of them may be out of range.
 const STEP: usize = 32;
+/// How many blocks are looked at for a page of changes.
+const MOST_PASSED: usize = 4 * PAGE;
 
 impl Server {
     pub(crate) fn stored(
@@ -24,6 +27,27 @@ impl Server {
         self.host.volumes.origin(volume)?;
         self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
         Some(page_of(walk(io.disk, shard, volume, blocks, after)))
+    }
+
+    /// A discarded block keeps its version, so it is listed too.
+    pub(crate) fn changed(
+        &self,
+        io: &ServerIo<'_>,
+        (shard, volume): (ShardId, VolumeId),
+        (blocks, since): (Range<u64>, Version),
+        after: Option<BlockAddr>,
+    ) -> Option<Answer> {
+        self.host.volumes.origin(volume)?;
+        self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
+        let mut rows = Vec::new();
+        let is_full = |(passed, it): &(usize, Stored)| {
+            if it.version > since && (!it.discarded || Guard::ChangesShowDiscards.holds()) {
+                rows.push((it.addr, it.version));
+            }
+            rows.len() == PAGE || *passed == MOST_PASSED
+        };
+        let last = (1..).zip(walk(io.disk, shard, volume, blocks, after)).find(is_full);
+        Some(Answer::Blocks { rows, last: last.map(|(_, it)| it.addr), digest: 0 })
     }
 
     /// `None` while the answer could still change without another request.

@@ -85,6 +85,9 @@ impl Server {
                     .flatten()
                     .unwrap_or_else(|| not_ready(shard))
             }
+            Query::Changed { shard, volume, ref blocks, since, after } => self
+                .changed(io, (shard, volume), (blocks.clone(), since), after)
+                .unwrap_or_else(|| not_ready(shard)),
             Query::Stored { shard, volume, ref blocks, after } => self
                 .stored(io, (shard, volume), blocks.clone(), after)
                 .unwrap_or_else(|| not_ready(shard)),

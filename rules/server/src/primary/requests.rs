@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use onecopy_protocol::ahead::Hint;
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::LogicalTime;
 use onecopy_wire::session::{Action, Failure, Reply, Request};
+use onecopy_wire::{LogicalTime, Version};
 
 use crate::lane::host::Cx;
 use crate::primary::Primary;
@@ -86,6 +86,8 @@ fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
     let volumes = &cx.host.volumes;
     // A shrink discards the blocks that it has cut off.
     let is_discard = matches!(request.action, Action::Write(write) if write.content.is_none());
+    let is_as_lost =
+        matches!(request.action, Action::Write(it) if it.if_version == Some(Version::AS_LOST));
     let may_pass_end = is_discard || matches!(request.action, Action::Settle);
     let is_behind = volumes.revision < request.volumes_revision;
     let failure = match volumes.by_id.get(&request.addr.volume()) {
@@ -93,6 +95,8 @@ fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
         Some(volume) if volume.importing && is_behind && Guard::ImportEndsAtServer.holds() => {
             return Some(Reply::Busy);
         }
+        // The volume may have been closed since.
+        Some(_) if is_behind && is_as_lost => return Some(Reply::Busy),
         Some(volume) if request.addr.block() < volume.blocks || may_pass_end => return None,
         Some(volume) => Failure::OutOfRange { blocks: volume.blocks },
         None => Failure::UnknownVolume,

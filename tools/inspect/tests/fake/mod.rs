@@ -278,7 +278,9 @@ impl World {
             Query::Revoke(..) => Answer::Revoked,
             Query::Tunnel(_) => unreachable!("only a node asks for one"),
             Query::ClearSuspect => Answer::Cleared { was_suspect: false },
-            Query::PastEnd { .. } | Query::Stored { .. } => unreachable!("a scan lists no volume"),
+            Query::PastEnd { .. } | Query::Stored { .. } | Query::Changed { .. } => {
+                unreachable!("a scan lists no volume")
+            }
             Query::Kept(..)
             | Query::Cut(..)
             | Query::Fold(_)
