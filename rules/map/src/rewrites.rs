@@ -75,10 +75,10 @@ impl MapState {
     /// Call it once `edit` has been made.
     pub(super) fn end_closure(&mut self, id: VolumeId, edit: VolumeEdit) {
         let rewrites = &mut self.map.volumes.rewrites.0;
-        let Some(rewrite) = rewrites.get_mut(&id) else { return };
-        rewrite.closure.take_if(|_| matches!(edit, VolumeEdit::Detach(_)));
-        if *rewrite == Rewrite::default() || edit == VolumeEdit::Delete {
-            rewrites.remove(&id);
+        match edit {
+            VolumeEdit::Detach(_) => _ = rewrites.entry(id).and_modify(|it| it.closure = None),
+            VolumeEdit::Delete => _ = rewrites.remove(&id),
+            _ => {}
         }
     }
 }
@@ -87,7 +87,7 @@ fn step(
     volumes: &Volumes,
     volume: &mut Volume,
     (node, edit): (NodeId, &RewriteEdit),
-    Rewrite { closure, mut pairing }: Rewrite,
+    Rewrite { closure, mut pairing, rollbacks }: Rewrite,
 ) -> Result<Rewrite, Refusal> {
     let (id, name) = (volume.id, volume.name.clone());
     let is_attached = volume.attachment.is_some_and(|it| it.node == node);
@@ -148,7 +148,8 @@ fn step(
         }
         _ => return Err(Refusal::Attached(name)),
     };
-    Ok(Rewrite { closure: Some(closure), pairing })
+    let is_new = !matches!(edit, RewriteEdit::Refit(_) | RewriteEdit::Receive(..));
+    Ok(Rewrite { closure: Some(closure), pairing, rollbacks: rollbacks + u64::from(is_new) })
 }
 
 /// Gives a closed volume that has no attachment one that is nobody's.

@@ -267,7 +267,7 @@ pub struct Volumes {
     /// For each of them that has any, oldest first.
     #[serde(default)]
     pub snapshots: Since<7, BTreeMap<VolumeId, Vec<Snapshot>>>,
-    /// For each that is closed, or has been a replica.
+    /// For each that has ever been closed.
     #[serde(default)]
     pub rewrites: Since<7, BTreeMap<VolumeId, Rewrite>>,
 }

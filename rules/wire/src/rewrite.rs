@@ -7,13 +7,15 @@ use crate::history::MapMark;
 use crate::map::Volumes;
 use crate::{ClusterId, NodeId, Version, VolumeId};
 
-/// A volume's line. One that has neither part is not listed.
+/// The line of a volume that has ever been closed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rewrite {
     /// While it has one, its blocks may be of no single moment.
     pub closure: Option<Closure>,
     /// If it is a replica, or was one until its promotion.
     pub pairing: Option<Pairing>,
+    /// See [`Volumes::rollbacks`].
+    pub rollbacks: u64,
 }
 
 /// Keeps a volume attached, so that the servers refuse every user, and lets only a tool attach it.
@@ -61,6 +63,12 @@ impl Volumes {
     /// Why a volume is closed, if it is.
     pub fn closure(&self, id: VolumeId) -> Option<Closure> {
         self.rewrites.0.get(&id)?.closure
+    }
+
+    /// Rises before a tool sets any of a volume's blocks back, so that an engine can tell that its
+    /// own files are of another history.
+    pub fn rollbacks(&self, id: VolumeId) -> u64 {
+        self.rewrites.0.get(&id).map_or(0, |it| it.rollbacks)
     }
 
     /// What a volume has in common with one in another cluster.

@@ -24,7 +24,7 @@ pub struct Basis {
     deleted: Vec<VolumeId>,
     /// Those that have lost their last snapshot.
     without_snapshots: Vec<VolumeId>,
-    /// Those that are no longer closed or paired.
+    /// Those whose rewrite has gone with them.
     without_rewrite: Vec<VolumeId>,
     servers: u64,
 }
