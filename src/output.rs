@@ -65,6 +65,7 @@ pub fn size(blocks: u64) -> String {
 pub fn version(version: Version) -> String {
     match version {
         Version::ZERO => "0 (never written)".into(),
+        Version::INHERITED => "1 (inherited from a snapshot)".into(),
         _ => version.to_string(),
     }
 }

@@ -164,6 +164,10 @@ fn cautions(plan: &Plan) -> Vec<String> {
         ("imports that no server saw finish, which must be run again", importing),
         ("shrinks to finish with `onecopy volume resize`", shrinking),
         ("snapshots that may have blocks of other moments", &doubtful_snapshots.0),
+        (
+            "blocks of clones that no list has, which stay closed until a restore from a later backup",
+            &plan.findings.unlisted_clones.0,
+        ),
     ];
     let volumes = volumes.into_iter().filter(|(_, names)| !names.is_empty());
     lines.extend(volumes.map(|(what, names)| format!("{what}: {}", names.join(", "))));

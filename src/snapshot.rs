@@ -1,6 +1,7 @@
 //! `snapshot`: takes, lists and deletes snapshots.
 
 use std::collections::BTreeSet;
+use std::fmt;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
@@ -17,7 +18,7 @@ use crate::global::Global;
 use crate::output::{confirm, or_dash, remark, size, table};
 
 /// How long a command goes on without progress. It covers a few failovers.
-const PATIENCE: Duration = Duration::from_secs(30);
+pub const PATIENCE: Duration = Duration::from_secs(30);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -51,6 +52,12 @@ pub struct Name {
     snapshot: String,
 }
 
+impl fmt::Display for Name {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}@{}", self.volume, self.snapshot)
+    }
+}
+
 /// A snapshot, as `--json` shows it.
 #[derive(Serialize)]
 struct Row {
@@ -65,6 +72,8 @@ struct Row {
     /// The bytes of one copy of the blocks that were kept for it. `None` unless they were counted
     /// in every shard.
     used: Option<u64>,
+    /// The volumes that read through it.
+    clones: Vec<String>,
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
@@ -113,7 +122,9 @@ fn list(file: &ClusterFile, only: Option<String>, global: &Global) -> Result<()>
         0 => "no snapshots; take one with `onecopy snapshot create VOLUME@NAME`".into(),
         _ => table(["name", "state", "taken at", "size", "used"], 3, cells),
     };
-    global.print(&rows, text)
+    let parents = rows.iter().filter(|it| !it.clones.is_empty());
+    let notes = parents.map(|it| format!("\n{} has clones: {}", it.name, it.clones.join(", ")));
+    global.print(&rows, text + &String::from_iter(notes))
 }
 
 /// By volume, and oldest first.
@@ -121,7 +132,10 @@ fn rows(volumes: &Volumes, uses: &VolumeUses) -> Vec<Row> {
     let used = |id| uses.by_id.get(&id).map_or(0, |it| it.blocks) * BLOCK_SIZE as u64;
     let mut rows = Vec::from_iter(volumes.by_id.values().flat_map(|volume| {
         let all = volumes.snapshots_of(volume.id).iter();
-        all.map(move |it| Row::of(&volume.name, it, uses.is_whole.then(|| used(it.id))))
+        all.map(move |it| Row {
+            clones: volumes.clones_of(it.id).filter_map(|id| volumes.name_of(id)).collect(),
+            ..Row::of(&volume.name, it, uses.is_whole.then(|| used(it.id)))
+        })
     }));
     rows.sort_by(|a, b| a.volume.cmp(&b.volume));
     rows
@@ -131,11 +145,13 @@ fn delete(file: &ClusterFile, name: &Name, is_agreed: bool, global: &Global) -> 
     let volumes = Control::new(file).volumes()?;
     let volume =
         volumes.named(&name.volume).ok_or_else(|| Refusal::NoSuchVolume(name.volume.clone()))?;
-    let full_name = format!("{}@{}", name.volume, name.snapshot);
+    let full_name = name.to_string();
     // The others of its name are deleted already, and it finishes those too.
     let snapshot = volumes.snapshots_of(volume.id).iter().rfind(|it| it.name == name.snapshot);
     let snapshot = snapshot.ok_or_else(|| Refusal::NoSuchSnapshot(full_name.clone()))?;
-    if !is_agreed && snapshot.is_live() {
+    if let Some(clone) = volumes.clones_of(snapshot.id).find_map(|id| volumes.name_of(id)) {
+        return Err(Refusal::HasClone(full_name, clone).into());
+    } else if !is_agreed && snapshot.is_live() {
         confirm(&format!("Delete {full_name}?"))?;
     }
     let deletion = Snapshots::new(file, PATIENCE).delete(volume, snapshot.id).with_context(|| {
@@ -169,11 +185,12 @@ impl Row {
                 SnapshotState::Deleted => "deleted",
             },
             used,
+            clones: Vec::new(),
         }
     }
 }
 
-fn parse_name(text: &str) -> Result<Name> {
+pub fn parse_name(text: &str) -> Result<Name> {
     let (volume, snapshot) =
         text.split_once('@').context("name both the volume and the snapshot, as in db@monday")?;
     Ok(Name { volume: volume.into(), snapshot: snapshot.into() })

@@ -1,6 +1,7 @@
 //! `volume`: making, listing, resizing, copying and deleting volumes.
 
 mod backup;
+mod clone;
 mod delete;
 mod destination;
 mod export;
@@ -26,6 +27,7 @@ use onecopy_wire::map::{Share, Volume};
 
 use crate::global::Global;
 use crate::output::{confirm, size};
+use crate::snapshot;
 
 /// How long a shard may be without a primary that answers. A failover takes 5 s at most.
 const PRIMARY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -60,6 +62,21 @@ pub enum Command {
         blocks: u64,
         #[command(flatten)]
         compression: CompressionFlags,
+    },
+    /// Make a volume that begins as a snapshot is, and takes space only as it is written
+    Clone {
+        /// The snapshot. It cannot be deleted until the clone is flattened or deleted
+        #[arg(value_name = "VOLUME@NAME", value_parser = snapshot::parse_name)]
+        snapshot: snapshot::Name,
+        /// What to call the new volume
+        #[arg(value_name = "NEW")]
+        name: String,
+    },
+    /// Give a clone its own copy of its snapshot's blocks, while it is in use. To finish an
+    /// interrupted one, run it again
+    Flatten {
+        /// The clone
+        name: String,
     },
     /// Show every volume
     List,
@@ -186,7 +203,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::List => {
             let map = control.map()?;
             let uses = onecopy_inspect::volume_uses(&file.as_of(&map));
-            return show::list(map.volumes, &uses, global);
+            return show::list(&map.volumes, &uses, global);
         }
         Command::Export(options) => return export::run(&options, &file, global),
         Command::Import(options) => return import::run(&options, &file, global),
@@ -194,6 +211,10 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::Create { name, blocks, compression } => {
             ("created", compression.apply(&control, control.create_volume(&name, blocks)?)?)
         }
+        Command::Clone { snapshot, name } => {
+            ("created", clone::create(&control, &snapshot, &name)?)
+        }
+        Command::Flatten { name } => ("flattened", clone::flatten(&file, &control.volume(&name)?)?),
         Command::Compression { name, on } => {
             ("changed", control.set_compression(&control.volume(&name)?, on)?)
         }

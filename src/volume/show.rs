@@ -39,6 +39,8 @@ struct Listed {
     writes_per_s: u64,
     /// Of the last second's reads, or with none, of all since the servers started.
     hit_share: Option<f64>,
+    /// The snapshot that it is a clone of, until it is flattened.
+    parent: Option<String>,
 }
 
 /// The result of an export or an import.
@@ -62,17 +64,19 @@ pub fn one(done: &str, volume: &Volume, global: &Global) -> Result<()> {
     global.print(&Row::of(volume), text)
 }
 
-pub fn list(volumes: Volumes, uses: &VolumeUses, global: &Global) -> Result<()> {
-    let mut volumes = Vec::from_iter(volumes.by_id.into_values());
+pub fn list(all: &Volumes, uses: &VolumeUses, global: &Global) -> Result<()> {
+    let mut volumes = Vec::from_iter(all.by_id.values());
     volumes.sort_by(|a, b| a.name.cmp(&b.name));
     let cells = volumes.iter().map(|volume| {
         let note = |holds, text| if holds { text } else { "" };
         let (blocks, cache) = (volume.usable_blocks(), victim_cache(volume));
         let size = size(blocks) + note(volume.shrinking, " (shrinking)");
+        let Listed { used, reads_per_s, writes_per_s, hit_share, parent, .. } =
+            Listed::of(all, volume, uses);
         let name = volume.name.clone()
+            + &parent.map_or(String::new(), |it| format!(" (clone of {it})"))
             + note(volume.attachment.is_some(), " (attached)")
             + note(volume.importing, " (importing)");
-        let Listed { used, reads_per_s, writes_per_s, hit_share, .. } = Listed::of(volume, uses);
         let [reads, writes] = [reads_per_s, writes_per_s].map(|rate| rate.to_string());
         let (used, hits) = (or_dash(used.map(ByteSize)), or_dash(hit_share.map(percent)));
         [name, volume.id.to_string(), size, blocks.to_string(), cache, used, reads, writes, hits]
@@ -88,7 +92,7 @@ pub fn list(volumes: Volumes, uses: &VolumeUses, global: &Global) -> Result<()> 
     for volume in volumes.iter().filter(|volume| volume.importing) {
         text += &format!("\n{}", Refusal::Importing(volume.name.clone()));
     }
-    let rows = volumes.iter().map(|it| Listed::of(it, uses));
+    let rows = volumes.iter().map(|it| Listed::of(all, it, uses));
     global.print(&Vec::from_iter(rows), text)
 }
 
@@ -150,7 +154,7 @@ impl Row {
 }
 
 impl Listed {
-    fn of(volume: &Volume, uses: &VolumeUses) -> Self {
+    fn of(all: &Volumes, volume: &Volume, uses: &VolumeUses) -> Self {
         let VolumeUse { blocks, total, rate } =
             uses.by_id.get(&volume.id).copied().unwrap_or_default();
         Self {
@@ -159,6 +163,7 @@ impl Listed {
             reads_per_s: rate.reads(),
             writes_per_s: rate.writes,
             hit_share: rate.hit_share().or(total.hit_share()),
+            parent: all.ancestors(volume.id).next().and_then(|it| all.name_of(it.snapshot)),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use onecopy_protocol::sharding::Sharding;
 use onecopy_wire::VolumeId;
 use onecopy_wire::map::Volumes;
 use rustc_hash::FxHashMap;
@@ -41,13 +42,16 @@ impl Watch {
 
 pub(crate) struct Catalog {
     volumes: Volumes,
+    /// It knows each clone before that can be opened.
+    sharding: Sharding,
     /// For each volume that was opened and still exists.
     watches: FxHashMap<VolumeId, Arc<Watch>>,
 }
 
 impl Catalog {
-    pub fn new(volumes: Volumes) -> Self {
-        Self { volumes, watches: FxHashMap::default() }
+    pub fn new(volumes: Volumes, sharding: Sharding) -> Self {
+        sharding.follow(&volumes);
+        Self { volumes, sharding, watches: FxHashMap::default() }
     }
 
     pub fn volumes(&self) -> &Volumes {
@@ -64,6 +68,7 @@ impl Catalog {
 
     pub fn merge(&mut self, heard: &Volumes) {
         if heard.revision > self.volumes.revision {
+            self.sharding.follow(heard);
             self.volumes.clone_from(heard);
             self.watches.retain(|&id, watch| watch.update(&self.volumes, id));
         }

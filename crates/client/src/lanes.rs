@@ -60,7 +60,7 @@ impl Site<'_> {
             (credential.clone(), seed),
             Arc::clone(&self.vouching),
             options,
-            (count, volumes),
+            (&shares, volumes),
             background,
         );
         common.note_version(map.version);

@@ -80,9 +80,10 @@ impl Changes {
                 }
                 assert_eq!(self.by_position.len(), map.shards.len(), "each shard is listed once");
             }
-            MapEdit::Volumes { .. } | MapEdit::Snapshot(..) | MapEdit::Rewrite(..) => {
-                self.volumes = now
-            }
+            MapEdit::Volumes { .. }
+            | MapEdit::Snapshot(..)
+            | MapEdit::Rewrite(..)
+            | MapEdit::Cloned(..) => self.volumes = now,
             MapEdit::Servers { .. } | MapEdit::Version(_) => self.servers = now,
             MapEdit::Revoked(_) => self.revoked = now,
             // Watchers hear of these with a shard's next change.

@@ -19,7 +19,7 @@ pub const NAME: &str = "map.known";
 /// Each half is a multiple of this, and at least this much longer than its first record.
 const SPARE: usize = 16 << 10;
 
-/// That of a record which has snapshots, as only version 7 can.
+/// That of a record which has snapshots or clones, as only version 7 can.
 const WITH_SNAPSHOTS: u32 = 2;
 
 /// `None` if the file is missing or destroyed.

@@ -16,6 +16,7 @@ use onecopy_os::clock;
 use onecopy_server_rules::disk::{Disk, DiskBlocks, DiskRepair, ShardState, Torn};
 use onecopy_store::Tiers;
 use onecopy_wire::block::REGIONS;
+use onecopy_wire::clones::Cloned;
 use onecopy_wire::history::{Epoch, HistoryId, MapMark};
 use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::version::Since;
@@ -267,7 +268,8 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
     let ShardState { complete, term, mut position, .. } = *store.state(shard);
     let (gaps, mut merged) = (&store.state(shard).receipts.gaps, Version::ZERO);
     let mut ends = BTreeMap::<VolumeId, u64>::new();
-    let (mut latest, mut snapshots) = (BTreeSet::new(), BTreeSet::new());
+    let (mut latest, mut snapshots, mut clones) =
+        (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
     for region in 0..REGIONS {
         let mut from = Some(BlockAddr::new(VolumeId(0), 0));
         while let Some(start) = from {
@@ -280,6 +282,8 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
                 .iter()
                 .filter(|it| it.discarded && it.addr == Snapshot::marker(it.addr.volume(), shard));
             snapshots.extend(markers.map(|it| it.addr.volume()));
+            let discarded = page.iter().filter(|it| it.discarded);
+            clones.extend(discarded.filter_map(|it| Cloned::marked_by(it.addr, shard)));
             let skipped = page.iter().map(|it| it.version).filter(|&it| gaps.contains(it));
             merged = skipped.fold(merged, Version::max);
             // The state is on flash, which may have been lost or set back without the disk tier.
@@ -306,6 +310,7 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
         left_out,
         ends,
         snapshots: Since(snapshots),
+        clones: Since(clones),
         ..ShardCopy::default()
     }
 }

@@ -141,6 +141,7 @@ impl Sim {
         op: Op,
         short: Option<Duration>,
     ) -> Verdict<OpId> {
+        self.open_if_clone(node, addr.volume());
         let id = OpId(self.callers.calls());
         let (stamp, if_version, placement) = match op {
             Op::Read | Op::Scan | Op::ReadAt(_) | Op::Claim | Op::Settle | Op::Update(_) => {
@@ -297,6 +298,7 @@ impl Sim {
             return self.call(node, addr, Op::Settle).map(drop);
         }
         let (mix, repeated_notices) = (load.mix, load.repeated_notices);
+        let addr = self.or_in_clone(node, addr);
         if self.read_ahead_at_random(node, addr)? || self.contend_at_random(node, addr)? {
             return Ok(());
         }
@@ -343,7 +345,9 @@ impl Sim {
         };
         self.world.trace(Host::Node(node), format_args!("ends {} {:?} {done:?}", id.0, call.addr));
         self.callers.ends[id.0 as usize] = Some(done);
-        if let Op::ReadAt(snapshot) = call.op {
+        if self.is_doubtful_clone(call.addr.volume()) {
+            return Ok(());
+        } else if let Op::ReadAt(snapshot) = call.op {
             let is_explained = self.check_snapshot_read((snapshot, call.addr), &outcome)?;
             let is_excused = matches!(done, Done::Failed(it) if self.callers.excused.contains(&it) || call.is_hurried && it == Failure::Unavailable);
             return ensure(is_explained || is_excused, Promise::Progress, || {
@@ -359,6 +363,7 @@ impl Sim {
                 now,
             );
         }
+        let is_explained = self.check_clone_call((call.addr, call.op), &outcome)?;
         self.check_access(node, call.addr, call.started, done)?;
         if let Some(engine) = self.nodes[node].engine_mut() {
             let stamp = match &outcome {
@@ -385,6 +390,7 @@ impl Sim {
 
         let (waited, excused) = (self.now() - call.began, &self.callers.excused);
         let acceptable = match done {
+            _ if is_explained => true,
             Done::Failed(Failure::Attached) if self.world.config.engines > 0 => true,
             Done::Failed(Failure::Unavailable | Failure::OutcomeUnknown) if call.is_hurried => true,
             Done::Failed(Failure::OutOfRange { .. }) => self.sweep.has_cut(call.addr),

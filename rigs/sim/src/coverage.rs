@@ -35,11 +35,17 @@ pub enum Path {
     NamedSnapshot,
     /// One was folded into an older one.
     FoldedSnapshot,
+    /// A node read a block that a clone inherits.
+    InheritedBlock,
+    /// A clone lost its parent.
+    FlattenedClone,
+    /// One was deleted.
+    DeletedClone,
 }
 
 impl Path {
     /// Every one.
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 17] = [
         Self::NewEpoch,
         Self::ProposalOfOldEpoch,
         Self::PeerOfOtherEpoch,
@@ -54,6 +60,9 @@ impl Path {
         Self::GatheredNote,
         Self::NamedSnapshot,
         Self::FoldedSnapshot,
+        Self::InheritedBlock,
+        Self::FlattenedClone,
+        Self::DeletedClone,
     ];
 }
 

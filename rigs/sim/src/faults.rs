@@ -493,7 +493,10 @@ impl Sim {
     fn has_all_seen(&self, image: &Image, shard: ShardId) -> bool {
         let history = &self.world.history;
         let mut blocks = history.blocks().filter(|&addr| self.map().locate(addr).shard == shard);
-        blocks.all(|addr| image.shard(shard).cell(addr).version >= history.latest(addr))
+        blocks.all(|addr| {
+            image.shard(shard).cell(addr).version.max(onecopy_wire::Version::INHERITED)
+                >= history.latest(addr)
+        })
     }
 
     fn put_disk(&mut self, server: usize, image: Image) {

@@ -19,6 +19,7 @@ mod shrinks;
 mod sim;
 mod snapshots;
 mod stamp;
+mod thin_clones;
 mod timeline;
 mod trace;
 mod world;

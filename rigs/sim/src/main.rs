@@ -24,6 +24,9 @@ enum Command {
         /// Gives every seed snapshots.
         #[arg(long, conflicts_with = "from")]
         snapshots: bool,
+        /// Gives every seed snapshots and thin clones.
+        #[arg(long, conflicts_with_all = ["from", "snapshots"])]
+        clones: bool,
     },
     /// Runs one seed and prints every step.
     Replay {
@@ -49,6 +52,9 @@ enum Command {
 
 fn main() -> Result<()> {
     let totals = match Command::parse() {
+        Command::Search { count, clones: true, .. } => {
+            search(count, |index| Plan::WITH_CLONES + Plan::seed_without_snapshots(index))?
+        }
         Command::Search { count, snapshots: true, .. } => {
             search(count, |index| Plan::WITH_SNAPSHOTS + Plan::seed_without_snapshots(index))?
         }

@@ -29,11 +29,19 @@ pub struct Operators {
     /// The typical time between two of their steps, while they work at random.
     pace: Option<Duration>,
     taking: Option<Taking>,
-    /// For each deleted snapshot, the shards that are left and how far each has got.
-    folding: BTreeMap<VolumeId, BTreeMap<ShardId, Option<BlockAddr>>>,
+    /// By the id of a deleted snapshot, or of a clone's base.
+    folding: BTreeMap<VolumeId, Folding>,
+    pub makes_clones: bool,
     /// The faults have ended, and every holder has been heard.
     pub has_healed: bool,
     pub pictures: Pictures,
+}
+
+struct Folding {
+    /// The shards that are left, and how far each has got.
+    left: BTreeMap<ShardId, Option<BlockAddr>>,
+    /// The digest of the losses that had been accepted at its start.
+    losses: u64,
 }
 
 struct Taking {
@@ -136,26 +144,44 @@ impl Sim {
     /// Deletes a snapshot. Says whether it has gone from the map within a tool's patience.
     pub fn delete_snapshot(&mut self, id: VolumeId) -> Verdict<bool> {
         self.begin_deletion(id)?;
+        self.await_fold(id)?;
+        Ok(self.map().volumes.is_deleted(id))
+    }
+
+    pub(crate) fn await_fold(&mut self, id: VolumeId) -> Verdict {
         let give_up = self.now() + PATIENCE;
         while self.operators.folding.contains_key(&id) && self.now() < give_up {
             self.fold_step(id)?;
             self.run_for(ms(1))?;
         }
-        Ok(self.map().volumes.is_deleted(id))
+        Ok(())
+    }
+
+    pub(crate) fn begin_fold(&mut self, id: VolumeId) {
+        let left = self.map().shards.iter().map(|it| (it.shard, None)).collect();
+        self.operators.folding.insert(id, Folding { left, losses: self.map().digest_of_losses() });
     }
 
     /// Marks a snapshot as deleted. [`Self::fold_step`] goes on from there.
     pub fn begin_deletion(&mut self, id: VolumeId) -> Verdict {
-        let shards = self.map().shards.iter().map(|it| (it.shard, None)).collect();
-        self.operators.folding.insert(id, shards);
-        self.edit_snapshot(id, SnapshotEdit::Delete(id))
+        self.edit_snapshot(id, SnapshotEdit::Delete(id))?;
+        // It is refused while a clone needs the snapshot.
+        if self.map().volumes.snapshot(id).is_none_or(|(_, it)| !it.is_live()) {
+            self.begin_fold(id);
+        }
+        Ok(())
     }
 
-    /// The tool that deletes this snapshot asks one more primary, or ends.
+    /// The tool that deletes this snapshot, or fills this base, asks one more primary, or ends.
     pub fn fold_step(&mut self, snapshot: VolumeId) -> Verdict {
-        let Some(left) = self.operators.folding.get(&snapshot) else { return Ok(()) };
+        let Some(&Folding { ref left, losses }) = self.operators.folding.get(&snapshot) else {
+            return Ok(());
+        };
         if left.is_empty() || self.map().volumes.is_deleted(snapshot) {
             self.operators.folding.remove(&snapshot);
+            if let Some(clone) = self.map().volumes.clone_with_base(snapshot) {
+                return self.finish_flatten(clone, losses);
+            }
             self.world
                 .coverage
                 .note(Path::FoldedSnapshot, !self.map().volumes.is_deleted(snapshot));
@@ -169,7 +195,8 @@ impl Sim {
         let Some(primary) = entry.primary else { return Ok(()) };
         let answer = self.command(primary.server.0 as usize, &Query::Fold(fold))?;
         if let Some(Answer::Folded(Folded::Passed { last, has_left_some })) = answer {
-            let left = self.operators.folding.entry(snapshot).or_default();
+            let left =
+                &mut self.operators.folding.get_mut(&snapshot).expect("it is under way").left;
             match last.is_some() || has_left_some {
                 true => left.insert(shard, last.filter(|_| !has_left_some)),
                 false => left.remove(&shard),
@@ -199,12 +226,15 @@ impl Sim {
         for id in Vec::from_iter(self.operators.folding.keys().copied()) {
             self.fold_step(id)?;
         }
+        if self.operators.makes_clones {
+            self.operate_on_clones()?;
+        }
         let all = self.snapshots();
         let any = (!all.is_empty()).then(|| all[self.world.dice.below(all.len())].clone());
         match (self.world.dice.weighted(&[30, 12, 1, 300, 300]), any) {
             (0, _) if self.operators.taking.is_none() && all.len() < MOST_SNAPSHOTS => {
                 let mut volumes = Vec::from_iter(self.map().volumes.by_id.keys().copied());
-                volumes.retain(|_| self.world.dice.chance(0.8));
+                volumes.retain(|&it| !self.is_doubtful_clone(it) && self.world.dice.chance(0.8));
                 self.begin_snapshots(&volumes).map(drop)
             }
             (1, Some(it)) if all.len() > 2 || !it.is_live() => self.begin_deletion(it.id),
@@ -224,12 +254,14 @@ impl Sim {
     pub(crate) fn finish_snapshots(&mut self) -> Verdict {
         self.operators.has_healed = true;
         self.read_snapshots()?;
+        self.finish_clones()?;
         for (at, it) in self.snapshots().into_iter().enumerate() {
             let is_sound = it.state == SnapshotState::Named && self.lost_blocks().is_empty();
             if !is_sound || at % 2 == 1 {
                 let is_gone = self.delete_snapshot(it.id)?;
                 ensure(is_gone, Promise::Progress, || format!("{it:?} cannot be deleted"))?;
                 self.read_snapshots()?;
+                self.read_clones()?;
             }
         }
         self.check_moments()
@@ -237,9 +269,7 @@ impl Sim {
 
     /// Reads every block that was ever called for, in every snapshot that has been named.
     pub fn read_snapshots(&mut self) -> Verdict {
-        let Some(node) = (0..self.nodes.len()).find(|&it| self.nodes[it].engine().is_none()) else {
-            return Ok(());
-        };
+        let Some(node) = self.plain_node() else { return Ok(()) };
         for it in self.snapshots().into_iter().filter(Snapshot::is_readable) {
             for block in self.blocks_in(&it) {
                 self.call_at(node, it.id, block)?;
@@ -263,19 +293,33 @@ impl Sim {
 
     fn call_at(&mut self, node: usize, id: VolumeId, block: u64) -> Verdict<OpId> {
         let volume = self.map().volumes.origin(id).expect("it is listed").id;
-        let update =
-            MapUpdate { volumes: Some(self.map().volumes.clone()), ..MapUpdate::default() };
-        self.nodes[node].drive_all(&mut self.world, |it, io| it.on_map(io, update.clone()));
+        self.tell_volumes(node);
         self.call(node, BlockAddr::new(volume, block), Op::ReadAt(id))
     }
 
-    fn blocks_in(&self, snapshot: &Snapshot) -> Vec<u64> {
-        let volume = self.map().volumes.origin(snapshot.id).map(|it| it.id);
-        let blocks = self.world.history.blocks().filter(|it| Some(it.volume()) == volume);
-        blocks.map(BlockAddr::block).filter(|&it| it < snapshot.blocks).collect()
+    pub(crate) fn tell_volumes(&mut self, node: usize) {
+        let update =
+            MapUpdate { volumes: Some(self.map().volumes.clone()), ..MapUpdate::default() };
+        self.nodes[node].drive_all(&mut self.world, |it, io| it.on_map(io, update.clone()));
     }
 
-    fn snapshots(&self) -> Vec<Snapshot> {
+    pub(crate) fn plain_node(&self) -> Option<usize> {
+        (0..self.nodes.len()).find(|&it| self.nodes[it].engine().is_none())
+    }
+
+    fn blocks_in(&self, snapshot: &Snapshot) -> Vec<u64> {
+        let volume = self.map().volumes.origin(snapshot.id);
+        volume.map_or(Vec::new(), |it| self.called_blocks(it.id, snapshot.blocks))
+    }
+
+    /// Those below `end` that were ever called for in the volume or its root.
+    pub(crate) fn called_blocks(&self, volume: VolumeId, end: u64) -> Vec<u64> {
+        let ids = [volume, self.map().volumes.root_of(volume)];
+        let blocks = self.world.history.blocks().filter(|it| ids.contains(&it.volume()));
+        blocks.map(BlockAddr::block).filter(|&it| it < end).collect()
+    }
+
+    pub(crate) fn snapshots(&self) -> Vec<Snapshot> {
         self.map().volumes.snapshots.0.values().flatten().cloned().collect()
     }
 

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::sharding::Sharding;
 use onecopy_server_rules::Lies;
 use onecopy_wire::Time;
 use onecopy_wire::history::Epoch;
@@ -54,6 +55,8 @@ pub struct World {
     pub witnesses: Witnesses,
     pub history: History,
     pub ledger: Ledger,
+    /// It knows every clone that there has been.
+    pub sharding: Sharding,
     pub coverage: Coverage,
     /// The first failed check of the current step.
     pub verdict: Verdict,
@@ -70,6 +73,7 @@ impl World {
             witnesses: Witnesses::default(),
             history: History::default(),
             ledger: Ledger::new(config.server.fence),
+            sharding: Sharding::new(config.homes.len()),
             coverage: Coverage::default(),
             verdict: Ok(()),
             machines: config

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use onecopy_wire::clones::Cloned;
 use onecopy_wire::map::{
     Change, MapUpdate, Proposal, ServerInfo, Servers, ShardEntry, Volume, Volumes,
 };
@@ -74,6 +75,8 @@ pub enum MapEdit {
     Snapshot(VolumeId, VolumeId, Option<Snapshot>),
     /// Replaces or removes what is known of a volume's rewrite, in the same way. Since version 7.
     Rewrite(VolumeId, Option<Box<Rewrite>>),
+    /// Says whether and how a volume is a clone. The same holds for the revision. Since version 7.
+    Cloned(VolumeId, Option<Cloned>),
 }
 
 impl MapState {
@@ -145,6 +148,7 @@ impl MapState {
         let [old, new] = [&self.map, map].map(|it| snapshots_by_id(&it.volumes));
         let snapshots = changed_or_gone(&old, &new);
         let rewrites = changed_or_gone(&self.map.volumes.rewrites.0, &map.volumes.rewrites.0);
+        let clones = changed_or_gone(&self.map.volumes.clones.0, &map.volumes.clones.0);
         let lost = (self.lost != *lost).then(|| MapEdit::Lost(lost.clone()));
         let last = self.receipts.back().map(|(id, _)| id);
         let kept = receipts.iter().rposition(|(id, _)| Some(id) == last);
@@ -161,6 +165,7 @@ impl MapState {
             .chain(stranded.map(|(id, it)| MapEdit::Stranded(id, it)))
             .chain(snapshots.map(|((of, id), it)| MapEdit::Snapshot(of, id, it.cloned())))
             .chain(rewrites.map(|(id, it)| MapEdit::Rewrite(id, it.map(Box::new))))
+            .chain(clones.map(|(id, it)| MapEdit::Cloned(id, it)))
             .collect()
     }
 
@@ -210,6 +215,8 @@ impl MapState {
             }
             MapEdit::Rewrite(id, Some(it)) => _ = map.volumes.rewrites.0.insert(id, *it),
             MapEdit::Rewrite(id, None) => _ = map.volumes.rewrites.0.remove(&id),
+            MapEdit::Cloned(id, Some(it)) => _ = map.volumes.clones.0.insert(id, it),
+            MapEdit::Cloned(id, None) => _ = map.volumes.clones.0.remove(&id),
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
         }

@@ -5,6 +5,7 @@
 
 pub mod ancestry;
 mod awaited;
+mod clones;
 mod edits;
 pub mod health;
 pub mod last_known;
@@ -39,6 +40,7 @@ use onecopy_wire::{Member, NodeId, ServerId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 pub use self::awaited::Doubt;
+pub use self::clones::MAX_ANCESTORS;
 pub use self::edits::MapEdit;
 pub use self::loss::{LossReport, NOBODY};
 use self::members::{admits, raise_floor, set_members};
@@ -191,6 +193,7 @@ impl MapState {
             Action::CreateVolume { .. }
             | Action::CreateCompressedVolume { .. }
             | Action::Volume { .. }
+            | Action::Clone { .. }
             | Action::Rewrite { .. }
             | Action::Snapshot { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. } | Action::AcceptLoss { server, .. } => {
@@ -209,6 +212,7 @@ impl MapState {
         let (Action::Volume { volume: VolumeRef { name, .. }, .. }
         | Action::Snapshot { volume: VolumeRef { name, .. }, .. }
         | Action::Rewrite { volume: VolumeRef { name, .. }, .. }
+        | Action::Clone { name, .. }
         | Action::CreateVolume { name, .. }
         | Action::CreateCompressedVolume { name, .. }) = &order.action
         else {
@@ -263,6 +267,11 @@ impl MapState {
                 let volume = self.edit_rewrite(volume, node, edit)?;
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
+            }
+            Action::Clone { ref volume, snapshot, ref name } => {
+                let clone = clones::create(&mut self.map.volumes, (volume, snapshot), name)?;
+                update.volumes = Some(self.map.volumes.clone());
+                Outcome::Volume(clone)
             }
             Action::DeclareLost { server, epoch, ref successions } => Outcome::Loss(
                 self.declare_lost((server, epoch), successions, unix_seconds, &mut update)?,

@@ -2,7 +2,7 @@
 
 use onecopy_wire::map::Volume;
 use onecopy_wire::version::ClusterVersion;
-use onecopy_wire::{NodeId, Serial, ServerId, ShardId};
+use onecopy_wire::{NodeId, Serial, ServerId, ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
 
 use super::{LossReport, NewServer, RewriteEdit, SnapshotEdit, Succession, VolumeEdit, VolumeRef};
@@ -80,6 +80,15 @@ pub enum Action {
         node: NodeId,
         /// The step.
         edit: RewriteEdit,
+    },
+    /// Makes a volume that begins as a snapshot is. Since version 7.
+    Clone {
+        /// Whose snapshot it is.
+        volume: VolumeRef,
+        /// The snapshot.
+        snapshot: VolumeId,
+        /// What to call the new volume.
+        name: String,
     },
 }
 

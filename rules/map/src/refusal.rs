@@ -111,4 +111,31 @@ pub enum Refusal {
         "replica '{0}' has yet to receive a whole moment; let `onecopy volume replicate` finish"
     )]
     NoWholeMoment(String),
+    /// Since version 7.
+    #[error(
+        "volume '{1}' is a clone of snapshot '{0}'; first run `onecopy volume flatten {1}`, \
+         or delete that volume"
+    )]
+    HasClone(String, String),
+    /// Since version 7.
+    #[error("that snapshot of volume '{0}' was deleted meanwhile; see `onecopy snapshot list`")]
+    SnapshotDeleted(String),
+    /// Since version 7.
+    #[error(
+        "snapshot '{0}' may have blocks of other moments, since writes were lost; \
+         take a new one, or copy it with `onecopy volume export --salvage`"
+    )]
+    Doubtful(String),
+    /// Since version 7.
+    #[error(
+        "volume '{0}' reads through as many snapshots as a clone can; \
+         first run `onecopy volume flatten {0}`"
+    )]
+    TooManyAncestors(String),
+    /// Since version 7.
+    #[error(
+        "volume '{0}' needs its snapshot until its own copies are safe; \
+         once every shard has its mirror and none is moving, run `onecopy volume flatten {0}` again"
+    )]
+    FlattenUnmirrored(String),
 }

@@ -2,6 +2,7 @@
 //!
 //! The result starts a new history, so no disk or process that was not surveyed can join it.
 
+mod clones;
 mod shards;
 mod snapshots;
 mod volumes;
@@ -97,6 +98,9 @@ pub struct ShardCopy {
     /// The ids under which it has a snapshot's marker.
     #[serde(default)]
     pub snapshots: Since<7, BTreeSet<VolumeId>>,
+    /// The clones whose marker it has.
+    #[serde(default)]
+    pub clones: Since<7, BTreeSet<VolumeId>>,
 }
 
 /// Unreadable writes that no other disk has stored, and that give way to the versions before them.
@@ -140,6 +144,8 @@ pub struct Findings {
     pub shrinking: Vec<String>,
     /// Snapshots that may have blocks of other moments.
     pub doubtful_snapshots: Since<7, Vec<String>>,
+    /// The names given to the blocks of clones that no list has, and that cannot be opened.
+    pub unlisted_clones: Since<7, Vec<String>>,
 }
 
 /// Takes into `map` what a server of its history knew later.
@@ -197,8 +203,10 @@ pub fn rebuild(
         }
         map.servers.revision += 1;
     }
+    clones::drop_unproven(&mut map.volumes, last_proven);
     snapshots::vet(map, &mut ends, surveys, last_proven, findings);
     volumes::name(&mut map.volumes, &ends, surveys, last_proven, doubted, findings);
+    clones::close_unlisted(&mut map.volumes, surveys, findings);
     let stored = surveys.iter().map(|it| it.last_volume);
     map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);
     let generations = map.shards.iter().map(|it| it.generation);

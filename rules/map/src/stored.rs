@@ -98,11 +98,19 @@ pub enum SnapshotState {
     Deleted,
 }
 
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Cloned {
+    pub root: VolumeId,
+    /// Its volume, and the snapshot.
+    pub parent: Option<(VolumeId, VolumeId)>,
+}
+
 /// Each volume's, and what has come with them. A file has them beside its [`Volumes`].
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshots {
     pub lists: BTreeMap<VolumeId, Vec<Snapshot>>,
     pub rewrites: BTreeMap<VolumeId, Rewrite>,
+    pub clones: BTreeMap<VolumeId, Cloned>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]

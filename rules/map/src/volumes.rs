@@ -5,7 +5,7 @@ use onecopy_wire::map::{ClusterMap, ShardEntry, Share, Volume, Volumes};
 use onecopy_wire::{BlockAddr, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::Refusal;
+use super::{Refusal, clones};
 
 const MAX_NAME: usize = 64;
 /// Every change sends the whole list to every process, so it must stay small. Snapshots count too.
@@ -65,6 +65,10 @@ pub enum VolumeEdit {
     Strand(Attachment),
     /// An operator says that no client with outdated caches is left. Since version 7.
     ForgetClients,
+    /// Its base has every block that it inherits, so it needs no parent. It is refused if a disk may
+    /// lack some, as after another loss than those of this [`ClusterMap::digest_of_losses`].
+    /// Since version 7.
+    FinishFlatten(u64),
 }
 
 /// Accepts names that are safe in a shell, a URL and an NBD export list.
@@ -79,12 +83,16 @@ pub fn check_volume_name(name: &str) -> Result<(), Refusal> {
 }
 
 pub(super) fn apply(
-    ClusterMap { volumes, shards, .. }: &mut ClusterMap,
+    map: &mut ClusterMap,
     volume @ VolumeRef { id, name }: &VolumeRef,
     edit: VolumeEdit,
     last_attached: Option<NodeId>,
 ) -> Result<Volume, Refusal> {
-    let old = find(volumes, volume)?;
+    let old = find(&map.volumes, volume)?;
+    if let VolumeEdit::FinishFlatten(losses) = edit {
+        clones::finish_flatten(map, &old, losses)?;
+    }
+    let ClusterMap { volumes, shards, .. } = map;
     let attach = |old, node, replacing| {
         let attachment = Some(Attachment { node, generation: volumes.revision + 1 });
         Ok::<_, Refusal>(Volume { attachment, ..attached_to(whole(old)?, replacing)? })
@@ -118,11 +126,12 @@ pub(super) fn apply(
         VolumeEdit::Detach(it) | VolumeEdit::Strand(it) => {
             Volume { attachment: None, ..attached_to(old, Some(it))? }
         }
-        VolumeEdit::ForgetClients => old,
+        VolumeEdit::ForgetClients | VolumeEdit::FinishFlatten(_) => old,
     };
     if edit == VolumeEdit::Delete {
         volumes.by_id.remove(id);
         volumes.snapshots.0.remove(id);
+        volumes.clones.0.remove(id);
     } else {
         volumes.by_id.insert(*id, volume.clone());
     }

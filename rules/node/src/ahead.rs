@@ -200,9 +200,8 @@ impl<F: Frames + ?Sized> Node<F> {
     /// The shard's session has ended. Its fetched blocks are not worth reclaiming.
     pub(super) fn void_fetched(&mut self, io: &mut Io<'_, F>, shard: ShardId) {
         if Guard::SessionEndsFetched.holds() {
-            let shards = self.shards.len();
             let fetched = self.ahead.fetched.blocks().map(|it| it.frame.addr);
-            for addr in Vec::from_iter(fetched.filter(|addr| addr.shard(shards) == shard)) {
+            for addr in Vec::from_iter(fetched.filter(|&addr| self.shard_of(addr) == shard)) {
                 self.drop_fetched(io, addr);
             }
         }

@@ -191,6 +191,7 @@ impl<F: Frames + ?Sized> Node<F> {
             last_number: 0,
             last_place: 0,
         };
+        node.shares.sharding.follow(&node.volumes);
         node.relays.learn(&map.servers);
         entries.iter().for_each(|entry| node.link_shard(entry));
         node
@@ -285,6 +286,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
         update.servers.iter().for_each(|servers| self.relays.learn(servers));
         if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
+            self.shares.sharding.follow(&self.volumes);
             self.reclaimer.visit_all(self.frames.slots());
             self.drop_fetched_of_deleted_volumes(io);
         }
@@ -366,7 +368,7 @@ impl<F: Frames + ?Sized> Node<F> {
     }
 
     fn shard_of(&self, addr: BlockAddr) -> ShardId {
-        addr.shard(self.shards.len())
+        self.shares.sharding.shard_of(addr)
     }
 
     fn shard(&mut self, id: ShardId) -> &mut Shard {

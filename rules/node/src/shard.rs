@@ -199,6 +199,6 @@ impl<F: Frames + ?Sized> Node<F> {
             self.shard(shard).ended = None;
         }
         self.abandon_requests(shards);
-        self.lines.tell_losers(io, |addr| shards.contains(&addr.shard(self.shards.len())));
+        self.lines.tell_losers(io, |addr| shards.contains(&self.shares.sharding.shard_of(addr)));
     }
 }

@@ -13,6 +13,7 @@ use onecopy_wire::{BlockAddr, NodeLane, ShardId, Time};
 
 use super::{AttachmentState, Frames, Node};
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::sharding::Sharding;
 
 /// The most lanes that a node has.
 pub const MAX_NODE_LANES: usize = 32;
@@ -26,6 +27,8 @@ const SLOT_BITS: u32 = 40;
 pub struct Shares {
     lanes: Arc<[NodeLane]>,
     count: usize,
+    /// Which shard has each block. The lanes share it.
+    pub sharding: Sharding,
 }
 
 impl Shares {
@@ -34,7 +37,8 @@ impl Shares {
         let lanes = Vec::from_iter(lanes);
         let count = lanes.iter().max().map_or(1, |highest| highest + 1);
         assert!(count <= MAX_NODE_LANES && (1..count).all(|lane| lanes.contains(&lane)));
-        Self { lanes: lanes.into_iter().map(|lane| NodeLane(lane as u8)).collect(), count }
+        let sharding = Sharding::new(lanes.len());
+        Self { lanes: lanes.into_iter().map(|it| NodeLane(it as u8)).collect(), count, sharding }
     }
 
     /// Deals the servers' lanes round `most` lanes or fewer, each with the shards that it should
@@ -60,7 +64,7 @@ impl Shares {
     /// The index of the lane that has a block.
     #[inline]
     pub fn index_of(&self, addr: BlockAddr) -> usize {
-        if self.count == 1 { 0 } else { self.of_shard(addr.shard(self.lanes.len())).0.into() }
+        if self.count == 1 { 0 } else { self.of_shard(self.sharding.shard_of(addr)).0.into() }
     }
 
     /// What the whole node holds. `inspect` is [`Node::inspect`] of the lane with an index.

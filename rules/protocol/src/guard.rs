@@ -533,6 +533,18 @@ pub enum Guard {
     ClosureBarsUsers,
     /// 134: a replica's source must have been promoted later than a volume that it overwrites.
     OnlyLatestPromotedOverwrites,
+    /// 135: a clone's block lies in the shard of its root's block.
+    CloneLiesWithRoot,
+    /// 136: a clone inherits its parent's bytes, and not those that the parent's volume has since.
+    CloneReadsAtCut,
+    /// 136: no term's gap has the version of an inherited block.
+    InheritedIsInNoGap,
+    /// 137: a clone's snapshot keeps an inherited block's bytes.
+    KeepOfInherited,
+    /// 138: no snapshot is deleted while a clone reads through it.
+    CloneKeepsParent,
+    /// 139: a flatten passes a block only once its copy, or the clone's own write, has committed.
+    FlattenAwaitsCommit,
     /// 80: other lanes cease to lend a hot block before its copy leaves RAM.
     HotBlockGoesWithCopy,
     /// 80: they lend it only under its primary's lease.

@@ -13,6 +13,7 @@ pub mod known_map;
 pub mod meter;
 pub mod places;
 pub mod settings;
+pub mod sharding;
 pub mod slices;
 pub mod timing;
 pub mod versions;

@@ -11,6 +11,7 @@ mod admission;
 mod cache;
 pub mod disk;
 mod health;
+mod inheritance;
 mod inspect;
 mod io;
 mod lane;

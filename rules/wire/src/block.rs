@@ -53,12 +53,19 @@ impl BlockAddr {
         self.0 & (Self::MAX_BLOCKS - 1)
     }
 
+    /// The block of the same number under another id.
+    #[inline]
+    #[must_use]
+    pub const fn within(self, volume: VolumeId) -> Self {
+        Self::new(volume, self.block())
+    }
+
     /// The block's stripe, unique across volumes.
     pub const fn stripe(self) -> u64 {
         self.0 / STRIPE_BLOCKS
     }
 
-    /// The block's shard in a cluster of `shards`.
+    /// The block's shard in a cluster of `shards`, unless it is a clone's or a snapshot's.
     pub const fn shard(self, shards: usize) -> ShardId {
         ShardId((((mix(self.stripe()) >> 32) * shards as u64) >> 32) as u32)
     }

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::net::IpAddr;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::attachment::Attachment;
+use crate::clones::Cloned;
 use crate::former::Former;
 use crate::rewrite::Rewrite;
 use crate::snapshot::Snapshot;
@@ -257,6 +258,7 @@ impl fmt::Display for Share {
 
 /// Every volume.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct Volumes {
     /// Rises with every change.
     pub revision: u64,
@@ -270,6 +272,27 @@ pub struct Volumes {
     /// For each that has ever been closed.
     #[serde(default)]
     pub rewrites: Since<7, BTreeMap<VolumeId, Rewrite>>,
+    /// For each of them that was made from a snapshot.
+    #[serde(default)]
+    pub clones: Since<7, BTreeMap<VolumeId, Cloned>>,
+}
+
+/// An older library would look for a clone's blocks in other shards, so it hears of no clone.
+impl Serialize for Volumes {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if self.clones.0.is_empty() || self.clones.is_written_to(&out) {
+            return Self::serialize(self, out);
+        }
+        let mut plain = self.clone();
+        plain.by_id.retain(|&id, _| self.cloned(id).is_none());
+        Self::serialize(&plain, out)
+    }
+}
+
+impl<'a> Deserialize<'a> for Volumes {
+    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        Self::deserialize(from)
+    }
 }
 
 impl Volumes {

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::clones::Cloned;
 use crate::map::{Volume, Volumes};
 use crate::{BlockAddr, ShardId, Term, VolumeId};
 
@@ -89,9 +90,10 @@ impl Volumes {
         Some((volume, all.iter().find(|it| it.name == name && it.is_live())?))
     }
 
-    /// The volume itself, or the one that a snapshot is of.
+    /// The volume itself, or the one that a snapshot or a base is of.
     pub fn origin(&self, id: VolumeId) -> Option<&Volume> {
-        self.by_id.get(&id).or_else(|| Some(self.snapshot(id)?.0))
+        let of_base = || self.by_id.get(&self.clone_with_base(id)?);
+        self.by_id.get(&id).or_else(of_base).or_else(|| Some(self.snapshot(id)?.0))
     }
 
     /// The size of a volume, or of a snapshot that can be read.
@@ -100,19 +102,20 @@ impl Volumes {
         self.by_id.get(&id).map(|it| it.blocks).or_else(of_snapshot)
     }
 
-    /// What users call a volume or a snapshot.
+    /// What users call a volume or a snapshot. A base goes by its clone's name.
     pub fn name_of(&self, id: VolumeId) -> Option<String> {
         let of_snapshot = || self.snapshot(id).map(|(of, it)| format!("{}@{}", of.name, it.name));
-        self.by_id.get(&id).map(|it| it.name.clone()).or_else(of_snapshot)
+        let volume = self.clone_with_base(id).unwrap_or(id);
+        self.by_id.get(&volume).map(|it| it.name.clone()).or_else(of_snapshot)
     }
 
     /// The shard that stores a volume's block, a kept one or a marker, in a cluster of `shards`.
     pub fn shard_of(&self, addr: BlockAddr, shards: usize) -> ShardId {
-        let volume = self.origin(addr.volume()).filter(|it| it.id != addr.volume());
-        let Some(volume) = volume else { return addr.shard(shards) };
-        match addr.block().checked_sub(Snapshot::MAX_BLOCKS) {
-            Some(shard) => ShardId((shard % shards as u64) as u32),
-            None => BlockAddr::new(volume.id, addr.block()).shard(shards),
+        let Some(volume) = self.origin(addr.volume()) else { return addr.shard(shards) };
+        match addr.block().checked_sub(Snapshot::MAX_BLOCKS).filter(|_| volume.id != addr.volume())
+        {
+            Some(marker) => ShardId((marker % Cloned::MARKERS % shards as u64) as u32),
+            None => addr.within(self.root_of(volume.id)).shard(shards),
         }
     }
 }
@@ -150,7 +153,8 @@ pub enum CutState {
 /// A shard that the server leads in an open term, and whose primary knows of the snapshots.
 pub type CutRow = (ShardId, Term, CutState);
 
-/// Asks a primary for the next step in handing a deleted snapshot's blocks over.
+/// Asks a primary for the next step in handing a deleted snapshot's blocks over, or in filling a
+/// clone's base.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fold {
     /// The shard.
@@ -159,7 +163,7 @@ pub struct Fold {
     pub term: Term,
     /// The revision of the volumes in that map.
     pub volumes_revision: u64,
-    /// The snapshot.
+    /// The snapshot, or the base.
     pub snapshot: VolumeId,
     /// The last block that is known to be done with.
     pub after: Option<BlockAddr>,

@@ -55,7 +55,7 @@ pub use self::placement::Placement;
 pub use self::revocation::{spread_revocation, with_servers_revocations};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{LaneReport, ServerReport, ServerState};
-pub use self::snapshots::{Deletion, SnapshotError, Snapshots};
+pub use self::snapshots::{Deletion, Flattening, SnapshotError, Snapshots};
 pub use self::space::{VolumeUses, volume_uses};
 pub use self::status::{Resync, Shards, Status, Verdict, status};
 pub use self::suspect::clear_suspect;

@@ -42,6 +42,8 @@ pub struct Listing {
     /// The blocks that hold data.
     pub with_data: RoaringTreemap,
     shards: Vec<ShardSummary>,
+    /// The id by which the volume's blocks find their shards.
+    root: VolumeId,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -74,7 +76,7 @@ impl Listing {
 
     /// The newest version among the listed blocks with data that are in `addr`'s shard.
     pub fn newest_beside(&self, addr: BlockAddr) -> Version {
-        self.shards[addr.shard(self.shards.len()).0 as usize].newest
+        self.shards[addr.within(self.root).shard(self.shards.len()).0 as usize].newest
     }
 }
 
@@ -129,7 +131,7 @@ impl Lister {
     /// Sees each of `blocks` as it was at some time in the call.
     pub fn list(&mut self, volume: VolumeId, blocks: Range<u64>) -> Result<Listing, ListError> {
         let shards = vec![ShardSummary::default(); self.map.shards.len()];
-        let mut listing = Listing { with_data: RoaringTreemap::new(), shards };
+        let mut listing = Listing { with_data: RoaringTreemap::new(), shards, root: volume };
         self.each_group(|lister, group| {
             group.iter().for_each(|it| listing.shards[it.0 as usize] = ShardSummary::default());
             let mut cursors = Cursors::from_iter(group.iter().map(|&shard| (shard, None)));
@@ -143,7 +145,7 @@ impl Lister {
             }
             Ok::<_, ListError>(())
         })?;
-        Ok(listing)
+        Ok(Listing { root: self.map.volumes.root_of(volume), ..listing })
     }
 
     /// Has `discard` called with the blocks that hold data past the end of a volume that has shrunk,

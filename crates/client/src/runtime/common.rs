@@ -9,6 +9,7 @@ use std::time::Duration;
 use onecopy_auth::Credential;
 use onecopy_cluster::Vouching;
 use onecopy_net::{LinkId, Waker};
+use onecopy_node_rules::Shares;
 use onecopy_node_rules::{AttachmentState, Rank};
 use onecopy_os::sync::Mutex;
 use onecopy_os::{LeaseClock, clock};
@@ -89,9 +90,10 @@ impl Common {
         (credential, seed): (Credential, NodeId),
         vouching: Arc<Vouching>,
         options: &Options,
-        (lanes, volumes): (usize, Volumes),
+        (shares, volumes): (&Shares, Volumes),
         background: Waker,
     ) -> Self {
+        let lanes = shares.count();
         Self {
             credential,
             vouching,
@@ -103,7 +105,7 @@ impl Common {
             background,
             has_heard_of_loss: false.into(),
             volumes_revision: volumes.revision.into(),
-            catalog: Mutex::new(Catalog::new(volumes)),
+            catalog: Mutex::new(Catalog::new(volumes, shares.sharding.clone())),
             cluster_version: 0.into(),
             refusals: Mutex::default(),
             dials: Mutex::default(),

@@ -31,6 +31,8 @@ use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOpti
 pub struct Volume {
     client: Client,
     id: VolumeId,
+    /// The id by which its blocks find their shards.
+    root: VolumeId,
     name: Arc<str>,
     watch: Arc<Watch>,
     recording: Option<Recording>,
@@ -50,7 +52,18 @@ impl Volume {
     pub(crate) fn new(client: Client, id: VolumeId, name: &str) -> Self {
         let watch = client.0.hub.common.catalog.lock().watch(id);
         let (limit, files) = (Limit::default(), NonZeroU8::MIN);
-        Self { client, id, name: name.into(), watch, recording: None, limit, files, origin: None }
+        let root = client.0.hub.shares.sharding.root_of(id).unwrap_or(id);
+        Self {
+            client,
+            id,
+            root,
+            name: name.into(),
+            watch,
+            recording: None,
+            limit,
+            files,
+            origin: None,
+        }
     }
 
     /// The same volume, for a caller whose `files` take its stripes of 16 blocks in turn.
@@ -112,7 +125,7 @@ impl Volume {
             return None;
         }
         let (addr, shared) = (self.addr(block)?, &*self.client.0);
-        let pool = &shared.pools[addr.shard(shared.pools.len()).0 as usize];
+        let pool = &shared.pools[addr.within(self.root).shard(shared.pools.len()).0 as usize];
         let (version, bytes) = pool.hit(addr, shared.common.lease_clock.now())?;
         // A deleted volume has no blocks. A lease may have been extended since the node heard.
         if block >= self.watch.blocks() {

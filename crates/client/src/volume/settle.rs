@@ -32,7 +32,7 @@ impl Volume {
         let shards = if self.is_snapshot() { 0 } else { self.client.0.shards };
         let (mut found, mut block) = (BTreeMap::new(), blocks.start);
         while block < blocks.end.min(BlockAddr::MAX_BLOCKS) && found.len() < shards {
-            found.entry(BlockAddr::new(self.id, block).shard(shards)).or_insert(block);
+            found.entry(BlockAddr::new(self.root, block).shard(shards)).or_insert(block);
             block = (block + 1).next_multiple_of(STRIPE_BLOCKS);
         }
         found

@@ -231,6 +231,30 @@ impl Control {
         as_volume(self.order(Action::Rewrite { volume: volume.into(), node, edit })?)
     }
 
+    /// Makes a volume that begins as one of this volume's snapshots is.
+    pub fn clone_snapshot(
+        &self,
+        volume: impl Into<VolumeRef>,
+        snapshot: VolumeId,
+        name: &str,
+    ) -> Result<Volume, ControlError> {
+        check_volume_name(name)?;
+        as_volume(self.order(Action::Clone {
+            volume: volume.into(),
+            snapshot,
+            name: name.into(),
+        })?)
+    }
+
+    /// See [`VolumeEdit::FinishFlatten`].
+    pub fn finish_flatten(
+        &self,
+        volume: impl Into<VolumeRef>,
+        losses: u64,
+    ) -> Result<Volume, ControlError> {
+        self.edit(volume, VolumeEdit::FinishFlatten(losses))
+    }
+
     fn edit(&self, volume: impl Into<VolumeRef>, edit: VolumeEdit) -> Result<Volume, ControlError> {
         as_volume(self.order(Action::Volume { volume: volume.into(), edit })?)
     }

@@ -113,6 +113,7 @@ impl From<stored::MapEdit> for MapEdit {
             Awaited(server, why) => Self::Awaited(server, why),
             Stranded(volume, clients) => Self::Stranded(volume, clients),
             Rewrite(volume, it) => Self::Rewrite(volume, it),
+            Cloned(id, it) => Self::Cloned(id, it.map(Into::into)),
             Snapshot(volume, id, it) => Self::Snapshot(volume, id, it.map(Into::into)),
         }
     }

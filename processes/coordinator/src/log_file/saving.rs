@@ -121,6 +121,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::Awaited(server, why) => Self::Awaited(server, why),
             MapEdit::Stranded(volume, clients) => Self::Stranded(volume, clients),
             MapEdit::Rewrite(volume, ref it) => Self::Rewrite(volume, it.clone()),
+            MapEdit::Cloned(id, ref it) => Self::Cloned(id, it.as_ref().map(Into::into)),
             MapEdit::Snapshot(volume, id, ref it) => {
                 Self::Snapshot(volume, id, it.as_ref().map(Into::into))
             }

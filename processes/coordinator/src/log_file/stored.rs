@@ -8,7 +8,9 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::Address;
-use onecopy_map_rules::stored::{ClusterMap, Member, ServerInfo, ShardEntry, Snapshot, Volume};
+use onecopy_map_rules::stored::{
+    Cloned, ClusterMap, Member, ServerInfo, ShardEntry, Snapshot, Volume,
+};
 use onecopy_map_rules::{Doubt, Stranded};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::rewrite::Rewrite;
@@ -126,6 +128,8 @@ pub enum MapEdit {
     Snapshot(VolumeId, VolumeId, Option<Snapshot>),
     /// Since version 7.
     Rewrite(VolumeId, Option<Box<Rewrite>>),
+    /// Since version 7.
+    Cloned(VolumeId, Option<Cloned>),
 }
 
 #[derive(Serialize, Deserialize)]

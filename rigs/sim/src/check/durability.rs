@@ -3,7 +3,7 @@
 //! That can stop being true only when a caller sees more, the map changes or a disk changes, so it
 //! is checked at those three moments.
 
-use onecopy_wire::{BlockAddr, Member};
+use onecopy_wire::{BlockAddr, Member, Version};
 
 use super::{Promise, Verdict, ensure};
 use crate::Sim;
@@ -17,7 +17,10 @@ impl Sim {
         let latest = self.world.history.latest(addr);
         let seen = self.world.history.stamp_at(addr, latest);
         let is_seen = |it: Cell| seen.is_none_or(|seen| seen == it.stamp.unwrap_or(Stamp::ZEROS));
-        if self.map().volumes.is_deleted(addr.volume()) || self.ruined.contains(&entry.shard) {
+        if self.map().volumes.is_deleted(addr.volume())
+            || self.ruined.contains(&entry.shard)
+            || latest == Version::INHERITED
+        {
             return Ok(());
         }
         for member in entry.in_sync().filter(|&member| self.has_its_disk(member)) {

@@ -188,7 +188,10 @@ impl History {
 
     /// Finds the write that made a version whose bytes are seen for the first time.
     fn attribute(&mut self, addr: BlockAddr, version: Version, stamp: Stamp) -> Verdict {
-        if stamp == Stamp::ZEROS {
+        // The pictures of snapshots judge those.
+        if version == Version::INHERITED {
+            return Ok(());
+        } else if stamp == Stamp::ZEROS {
             return if version == Version::ZERO { Ok(()) } else { self.spend_discard(addr) };
         }
         let write = self.writes.get_mut(&stamp).filter(|write| write.addr == addr);

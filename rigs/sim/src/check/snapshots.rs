@@ -1,4 +1,5 @@
-//! A snapshot reads as its volume was at its cuts, and those are of one moment.
+//! A snapshot reads as its volume was at its cuts, and those are of one moment. So does a clone of it,
+//! until it is written.
 //!
 //! What each primary's disk held when it ordered the marker is taken as a claim. Reads are tested
 //! against that, and the claim against the times at which callers began and ended their writes.
@@ -7,13 +8,15 @@ use std::collections::BTreeMap;
 
 use onecopy_node_rules::Outcome;
 use onecopy_pool::Page;
+use onecopy_wire::clones::Parent;
 use onecopy_wire::session::Failure;
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
 
 use super::{Promise, Verdict, ensure};
-use crate::Sim;
+use crate::coverage::Path;
 use crate::stamp::Stamp;
+use crate::{Op, Sim};
 
 /// A volume at a snapshot's cuts.
 #[derive(Default)]
@@ -42,8 +45,20 @@ struct Sighting {
     losses: usize,
 }
 
+/// What a clone was made from.
+#[derive(Clone, Copy)]
+pub struct Lineage {
+    pub parent: Parent,
+    /// The parent's size.
+    pub blocks: u64,
+    /// How many losses had been accepted by then.
+    pub losses: usize,
+}
+
 #[derive(Default)]
 pub struct Pictures {
+    /// Of every clone that there has been.
+    pub lineages: BTreeMap<VolumeId, Lineage>,
     by_snapshot: BTreeMap<VolumeId, Picture>,
     moments: Vec<Moment>,
     sightings: Vec<Sighting>,
@@ -74,7 +89,7 @@ impl Sim {
             return;
         }
         picture.cuts.insert(shard, cut);
-        picture.blocks.retain(|addr, _| addr.shard(self.world.config.homes.len()) != shard);
+        picture.blocks.retain(|&addr, _| self.world.sharding.shard_of(addr) != shard);
         for (addr, cell) in cells.into_iter().filter(|it| Some(it.0.volume()) == volume) {
             let stamp = (!cell.is_missing()).then(|| cell.stamp.unwrap_or(Stamp::ZEROS));
             picture.blocks.insert(addr, (cell.version, stamp));
@@ -98,7 +113,7 @@ impl Sim {
         let Pictures { by_snapshot, sightings, .. } = &self.operators.pictures;
         let is_before_cut = |it: &Sighting| {
             let picture = by_snapshot.get(snapshots.get(&it.addr.volume())?)?;
-            let cut = picture.cuts.get(&self.map().locate(it.addr).shard);
+            let cut = picture.cuts.get(&self.world.sharding.shard_of(it.addr));
             (it.losses == *losses).then_some(cut.is_some_and(|&cut| it.version < cut))
         };
         let inside = sightings.iter().filter(|it| is_before_cut(it) == Some(true));
@@ -138,16 +153,63 @@ impl Sim {
             }
             _ => return Ok(false),
         };
+        self.check_picture(id, addr, Stamp::of(page)).map(|()| true)
+    }
+
+    /// Whether a loss has been accepted since the clone was made, after which nothing is promised.
+    pub(crate) fn is_doubtful_clone(&self, volume: VolumeId) -> bool {
+        let Pictures { lineages, losses, .. } = &self.operators.pictures;
+        lineages.get(&volume).is_some_and(|it| it.losses != *losses)
+    }
+
+    /// Judges what is special to a clone's call. Says whether that explains its failure.
+    pub(crate) fn check_clone_call(
+        &mut self,
+        (addr, op): (BlockAddr, Op),
+        outcome: &Outcome<Page>,
+    ) -> Verdict<bool> {
+        if !self.operators.pictures.lineages.contains_key(&addr.volume()) {
+            return Ok(false);
+        }
+        let found = match *outcome {
+            Outcome::Failed(Failure::UnknownVolume) => {
+                return Ok(self.map().volumes.is_deleted(addr.volume()));
+            }
+            Outcome::Failed(Failure::Corrupt) => {
+                return Ok(self.was_harmed_anywhere(addr.block(), self.operators.has_healed));
+            }
+            Outcome::Read { ref page, version, .. } if version <= Version::INHERITED => {
+                self.world.coverage.note(Path::InheritedBlock, version == Version::INHERITED);
+                Stamp::of(page)
+            }
+            // Either says that the block has had no data.
+            Outcome::Written(Version::ZERO) => Some(Stamp::ZEROS),
+            Outcome::Written(_) if op == Op::WriteIf(Version::ZERO) => Some(Stamp::ZEROS),
+            _ => return Ok(false),
+        };
+        self.check_unwritten(addr, found).map(|()| false)
+    }
+
+    fn check_unwritten(&mut self, addr: BlockAddr, found: Option<Stamp>) -> Verdict {
+        let lineage = self.operators.pictures.lineages.get(&addr.volume());
+        match lineage.filter(|it| addr.block() < it.blocks).map(|it| it.parent) {
+            Some(it) => self.check_picture(it.snapshot, addr.within(it.volume), found),
+            None => ensure(found == Some(Stamp::ZEROS), Promise::OneMoment, || {
+                format!("{addr:?} was never written, and reads {found:?}")
+            }),
+        }
+    }
+
+    fn check_picture(&mut self, id: VolumeId, addr: BlockAddr, found: Option<Stamp>) -> Verdict {
         let picture = self.operators.pictures.by_snapshot.entry(id).or_default();
-        let (version, stamp) =
-            picture.blocks.entry(addr).or_insert((Version::ZERO, Some(Stamp::ZEROS)));
-        let found = Stamp::of(page);
+        let Some((version, stamp)) = picture.blocks.get_mut(&addr) else {
+            return self.check_unwritten(addr, found);
+        };
         *stamp = stamp.or(self.world.history.stamp_at(addr, *version)).or(found);
         ensure(found.is_some() && found == *stamp, Promise::OneMoment, || {
             format!(
                 "snapshot {id} was cut with {addr:?} {version:?} {stamp:?}, and reads {found:?}"
             )
         })
-        .map(|()| true)
     }
 }

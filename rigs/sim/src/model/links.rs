@@ -153,7 +153,7 @@ impl ServerNet for ServerWires<'_> {
             return;
         }
         if let ToNode::Reply { addr, reply: Reply::Block { .. }, .. } = message {
-            let shard = addr.shard(self.world.config.homes.len());
+            let shard = self.world.sharding.shard_of(*addr);
             self.world.ledger.note_served(
                 self.shared.host,
                 end,

@@ -109,6 +109,11 @@ impl NodeHost {
         shares.inspect(&scope, |lane, scope| lanes[lane].node.inspect(now, scope))
     }
 
+    pub fn has_heard_of(&self, volume: onecopy_wire::VolumeId) -> bool {
+        let mut lanes = self.running.iter().flat_map(|it| &it.lanes);
+        lanes.all(|it| it.node.volumes().last_id >= volume)
+    }
+
     pub fn resting_leases(&self) -> impl Iterator<Item = LeaseKey> {
         self.running.iter().flat_map(|it| &it.lanes).flat_map(|lane| lane.node.resting_leases())
     }

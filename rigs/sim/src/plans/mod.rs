@@ -87,10 +87,17 @@ impl Plan {
     /// Added to any of all those, it gives the same plan, in which operators also take, read and delete snapshots.
     pub const WITH_SNAPSHOTS: u64 = 2 * Self::WITH_GATHERERS;
 
-    /// The `index`th seed of a search through every plan. One in seven has snapshots.
+    /// In place of that, it also has them make, flatten and delete clones, which get half the load.
+    pub const WITH_CLONES: u64 = 2 * Self::WITH_SNAPSHOTS;
+
+    /// The `index`th seed of a search through every plan. One in seven has snapshots, and half of
+    /// those have clones.
     pub fn seed_of_any(index: u64) -> u64 {
         match (index / 7, index % 7) {
-            (round, 6) => Self::WITH_SNAPSHOTS + Self::seed_without_snapshots(round),
+            (round, 6) => {
+                let kind = [Self::WITH_SNAPSHOTS, Self::WITH_CLONES][round as usize % 2];
+                kind + Self::seed_without_snapshots(round / 2)
+            }
             (round, place) => Self::seed_without_snapshots(6 * round + place),
         }
     }
@@ -219,6 +226,7 @@ fn run(
     adjust: impl FnOnce(Config) -> Config,
     add_load: impl FnOnce(Load) -> Load,
 ) -> Verdict<Totals> {
+    let has_clones = seed >= Plan::WITH_CLONES;
     let (has_snapshots, seed) = (seed >= Plan::WITH_SNAPSHOTS, seed % Plan::WITH_SNAPSHOTS);
     let (has_gatherers, seed) = (seed >= Plan::WITH_GATHERERS, seed % Plan::WITH_GATHERERS);
     let dice = &mut Dice::new(seed);
@@ -259,6 +267,9 @@ fn run(
         }
         if has_snapshots {
             sim.work_on_snapshots(dice.any_scale(ms(5)..=ms(100)));
+        }
+        if has_clones {
+            sim.work_on_clones();
         }
         match Plan::of(seed) {
             Plan::Quiet => quiet(&mut sim, &load)?,

@@ -50,10 +50,12 @@ impl Lists {
     pub fn shorten(&self, update: &mut MapUpdate) -> Option<Basis> {
         let (volumes, servers) = (self.volumes.revision, self.servers.revision);
         let mut basis = Basis { volumes, servers, ..Basis::default() };
-        if let Some(Volumes { by_id, snapshots, rewrites, .. }) = &mut update.volumes {
+        if let Some(Volumes { by_id, snapshots, rewrites, clones, .. }) = &mut update.volumes {
             basis.deleted = drop_known(by_id, &self.volumes.by_id);
             basis.without_snapshots = drop_known(&mut snapshots.0, &self.volumes.snapshots.0);
             basis.without_rewrite = drop_known(&mut rewrites.0, &self.volumes.rewrites.0);
+            // A volume is a clone for its whole life.
+            drop_known(&mut clones.0, &self.volumes.clones.0);
         }
         if let Some(Servers { by_id, .. }) = &mut update.servers {
             assert_eq!(drop_known(by_id, &self.servers.by_id), [], "no server leaves the list");
@@ -77,10 +79,11 @@ impl Lists {
             {
                 return Err(OtherBasis);
             }
-            if let Some(Volumes { by_id, snapshots, rewrites, .. }) = &mut update.volumes {
+            if let Some(Volumes { by_id, snapshots, rewrites, clones, .. }) = &mut update.volumes {
                 add_known(by_id, &self.volumes.by_id, &deleted);
                 add_known(&mut snapshots.0, &self.volumes.snapshots.0, &without_snapshots);
                 add_known(&mut rewrites.0, &self.volumes.rewrites.0, &without_rewrite);
+                add_known(&mut clones.0, &self.volumes.clones.0, &deleted);
             }
             if let Some(Servers { by_id, .. }) = &mut update.servers {
                 add_known(by_id, &self.servers.by_id, &[]);

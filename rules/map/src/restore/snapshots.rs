@@ -9,7 +9,7 @@ use onecopy_wire::snapshot::SnapshotState;
 use super::{Findings, Survey};
 use crate::snapshots;
 
-/// Takes the snapshots' ids out of `ends`: their blocks lie in another id's shards, and make no volume.
+/// Takes the ids of snapshots and bases out of `ends`: their blocks lie in another id's shards, and make no volume.
 pub(super) fn vet(
     ClusterMap { volumes, shards, .. }: &mut ClusterMap,
     ends: &mut BTreeMap<VolumeId, u64>,
@@ -29,7 +29,7 @@ pub(super) fn vet(
         snapshots::set(volumes, volume, all);
     }
     ends.retain(|&id, _| {
-        volumes.by_id.contains_key(&id) || !marked.contains(&id) && volumes.snapshot(id).is_none()
+        volumes.by_id.contains_key(&id) || !marked.contains(&id) && volumes.origin(id).is_none()
     });
     let has_every_write = findings.behind.is_empty() && findings.doubtful.is_empty();
     if !is_list_proven || !has_every_write || shards.iter().any(|it| it.awaits_merge) {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cutting::{Cutting, Progress};
 use super::volumes::{self, check_volume_name};
-use super::{MapState, Refusal, VolumeRef, check_open};
+use super::{MapState, Refusal, VolumeRef, check_open, clones};
 
 /// A change to one volume's snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,6 +60,7 @@ impl MapState {
             }
             SnapshotEdit::Drop(id) => all.retain(|it| it.id != id || it.is_live()),
         }
+        clones::check_parents(volumes, &volume, &all)?;
         set(volumes, volume.id, all);
         volumes.revision += 1;
         self.begin_generation();

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use onecopy_wire::{attachment, former, ids, map, snapshot};
+use onecopy_wire::{attachment, clones, former, ids, map, snapshot};
 
 use super::{
-    Attachment, ClusterMap, Former, GivenUp, Member, ServerInfo, Servers, ShardEntry, Snapshot,
-    SnapshotState, Snapshots, Standing, Volume, Volumes,
+    Attachment, Cloned, ClusterMap, Former, GivenUp, Member, ServerInfo, Servers, ShardEntry,
+    Snapshot, SnapshotState, Snapshots, Standing, Volume, Volumes,
 };
 
 pub fn store_all<'a, K: Copy + Ord, V, S: From<&'a V>>(all: &'a BTreeMap<K, V>) -> BTreeMap<K, S> {
@@ -123,10 +123,12 @@ impl From<Volumes> for map::Volumes {
 
 impl Snapshots {
     pub fn of(volumes: Option<&map::Volumes>) -> Self {
-        let lists = volumes.into_iter().flat_map(|it| &it.snapshots.0);
+        let Some(volumes) = volumes else { return Self::default() };
+        let lists = volumes.snapshots.0.iter();
         Self {
             lists: lists.map(|(&id, all)| (id, all.iter().map(Into::into).collect())).collect(),
-            rewrites: volumes.map(|it| it.rewrites.0.clone()).unwrap_or_default(),
+            clones: store_all(&volumes.clones.0),
+            rewrites: volumes.rewrites.0.clone(),
         }
     }
 
@@ -135,6 +137,19 @@ impl Snapshots {
         let load = |all: Vec<Snapshot>| all.into_iter().map(Into::into).collect();
         volumes.snapshots.0 = self.lists.into_iter().map(|(id, all)| (id, load(all))).collect();
         volumes.rewrites.0 = self.rewrites;
+        volumes.clones.0 = load_all(self.clones);
+    }
+}
+
+impl From<&clones::Cloned> for Cloned {
+    fn from(it: &clones::Cloned) -> Self {
+        Self { root: it.root, parent: it.parent.map(|it| (it.volume, it.snapshot)) }
+    }
+}
+
+impl From<Cloned> for clones::Cloned {
+    fn from(Cloned { root, parent }: Cloned) -> Self {
+        Self { root, parent: parent.map(|(volume, snapshot)| clones::Parent { volume, snapshot }) }
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use onecopy_protocol::sharding::Sharding;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::{BlockAddr, ShardId};
 use rustc_hash::FxHashMap;
@@ -24,11 +25,11 @@ impl RamWalk {
     }
 
     /// A shard's blocks in this tick's step.
-    pub fn take(&mut self, ram: &Ram, shard: ShardId, shard_count: usize) -> Vec<BlockAddr> {
+    pub fn take(&mut self, ram: &Ram, shard: ShardId, sharding: &Sharding) -> Vec<BlockAddr> {
         let step = self.step.get_or_insert_with(|| {
             let mut step = FxHashMap::<_, Vec<_>>::default();
             for addr in ram.blocks_in(self.first_slot..self.first_slot + Self::STEP) {
-                step.entry(addr.shard(shard_count)).or_default().push(addr);
+                step.entry(sharding.shard_of(addr)).or_default().push(addr);
             }
             step
         });

@@ -1,5 +1,6 @@
 //! Tells tools which blocks of a volume hold data or have changed, a short page at a time.
 
+use std::collections::BTreeSet;
 use std::iter;
 use std::ops::Range;
 
@@ -9,6 +10,7 @@ use onecopy_wire::inspect::{Answer, Duty, PAGE};
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::disk::{Disk, Stored};
+use crate::inheritance::View;
 use crate::{Server, ServerIo};
 
 /// How many blocks are taken from the disk's index at once. The last of them may be out of range.
@@ -26,7 +28,7 @@ impl Server {
     ) -> Option<Answer> {
         self.host.volumes.origin(volume)?;
         self.primary(shard).filter(|it| it.duty(io.now) == Duty::Serving)?;
-        Some(page_of(walk(io.disk, shard, volume, blocks, after)))
+        Some(page_of(self.view(io, shard), volume, blocks, after))
     }
 
     /// A discarded block keeps its version, so it is listed too.
@@ -61,17 +63,46 @@ impl Server {
         let is_past = |addr: BlockAddr| addr.volume() == volume && addr.block() >= end;
         self.primary(shard)
             .filter(|it| it.duty(io.now) == Duty::Serving && !it.log.is_writing_any(is_past))?;
-        Some(page_of(walk(io.disk, shard, volume, end..u64::MAX, after)))
+        Some(page_of(self.view(io, shard), volume, end..u64::MAX, after))
+    }
+
+    pub(crate) fn view<'a>(&'a self, io: &'a ServerIo<'_>, shard: ShardId) -> View<'a> {
+        View { disk: io.disk, volumes: &self.host.volumes, shard }
     }
 }
 
 /// Discarded blocks count towards the page, so that a call's work is bounded.
-fn page_of(blocks: impl Iterator<Item = Stored>) -> Answer {
-    let page = Vec::from_iter(blocks.take(PAGE));
+/// A clone's inherited blocks come first, as a write makes one its own. Another page may repeat them.
+fn page_of(
+    view: View<'_>,
+    volume: VolumeId,
+    blocks: Range<u64>,
+    after: Option<BlockAddr>,
+) -> Answer {
+    let mut ids = view.forebears(volume);
+    ids.push(volume);
+    let page = Vec::from_iter(walk_all(view, ids, blocks, after).take(PAGE));
     let last = page.get(PAGE - 1).map(|it| it.addr);
-    let rows = page.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version)).collect();
-    let digest = page.iter().fold(0, |digest, it| digest ^ it.addr.digest(it.version));
-    Answer::Blocks { rows, last, digest }
+    let (others, own) = page.split_at(page.partition_point(|it| it.addr.volume() != volume));
+    let mut inherited = BTreeSet::from_iter(others.iter().map(|it| it.addr.within(volume)));
+    inherited.retain(|&addr| view.version(addr) == Version::INHERITED);
+    let inherited = inherited.into_iter().map(|addr| (addr, Version::INHERITED));
+    let rows = own.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version));
+    let digest = own.iter().fold(0, |digest, it| digest ^ it.addr.digest(it.version));
+    Answer::Blocks { rows: inherited.chain(rows).collect(), last, digest }
+}
+
+/// A [`walk`] through each of `ids` in turn. It starts again if that of `after` is not among them.
+pub(crate) fn walk_all(
+    View { disk, shard, .. }: View<'_>,
+    ids: Vec<VolumeId>,
+    blocks: Range<u64>,
+    after: Option<BlockAddr>,
+) -> impl Iterator<Item = Stored> {
+    let passed = ids.iter().position(|&id| after.is_some_and(|it| it.volume() == id));
+    ids.into_iter().skip(passed.unwrap_or(0)).flat_map(move |id| {
+        walk(disk, shard, id, blocks.clone(), after.filter(|it| it.volume() == id))
+    })
 }
 
 /// The blocks in a range that a shard has a version of: region by region, and each in order.

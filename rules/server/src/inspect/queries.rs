@@ -172,9 +172,10 @@ impl Server {
                 self.unfound_movers().chain(self.missed_partners()),
             )),
             space: io.disk.space(),
-            volumes: host
-                .by_volume
-                .with(led.flat_map(|it| io.disk.blocks_by_volume(it.entry.shard))),
+            volumes: host.by_volume.with(
+                led.flat_map(|it| io.disk.blocks_by_volume(it.entry.shard))
+                    .map(|(id, blocks)| (host.volumes.clone_with_base(id).unwrap_or(id), blocks)),
+            ),
             disk_full: io.disk.is_full(),
             disk_hung: host.health.disk().is_hung(),
             fails_reads: !host.disk_state(io.disk).conduct().keeps_lead,
@@ -222,7 +223,7 @@ impl Server {
 
     fn version(&self, io: &ServerIo<'_>, addr: BlockAddr) -> Option<Version> {
         let primary = self.primary(self.host.volumes.shard_of(addr, self.host.shard_count))?;
-        let version = io.disk.version(primary.shard, addr);
+        let version = self.view(io, primary.shard).version(addr);
         // The disk forgets a deleted volume before every node has heard of it.
         let exists = !self.host.volumes.is_deleted(addr.volume());
         (exists && primary.log.may_show(io.now, version)).then_some(version)

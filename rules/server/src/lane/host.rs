@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::known_map::{has_victim_cache, merge_volumes};
 use onecopy_protocol::settings::ServerSettings;
+use onecopy_protocol::sharding::Sharding;
 use onecopy_protocol::timing::Stalls;
 use onecopy_wire::activity::Activity;
 use onecopy_wire::block::mix;
@@ -55,6 +56,7 @@ pub(crate) struct Host {
     /// The servers for which the log has said in that epoch that shards wait.
     pub awaited: BTreeSet<ServerId>,
     pub shard_count: usize,
+    pub sharding: Sharding,
     /// How many of them this lane has, in any role.
     pub stored_shards: usize,
     /// The cluster's. The server's directories have it too by then.
@@ -103,6 +105,8 @@ impl Host {
         settings: ServerSettings,
         arena: Arena,
     ) -> Self {
+        let sharding = Sharding::new(map.shards.len());
+        sharding.follow(&map.volumes);
         assert!(usize::from(lane.0) < lanes.count(), "the table has the lane");
         let name = u64::from(me.server.0) | u64::from(lane.0) << 32;
         Self {
@@ -121,13 +125,14 @@ impl Host {
             epoch: Epoch::default(),
             awaited: BTreeSet::new(),
             shard_count: map.shards.len(),
+            sharding: sharding.clone(),
             stored_shards: 0,
             version: map.version,
             volumes: map.volumes.clone(),
             revoked: map.revoked.clone(),
             presence: Presence::new(&map.servers),
             ram_walk: RamWalk::default(),
-            ram: Ram::new(arena, &map.volumes, map.shards.len()),
+            ram: Ram::new(arena, &map.volumes, sharding),
             hedges: Hedges::default(),
             work: DiskWork::new(),
             health: Health::default(),
@@ -203,8 +208,9 @@ pub(crate) struct Cx<'a> {
 impl Cx<'_> {
     /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
     pub fn adopt_volumes(&mut self, heard: Volumes) {
-        let Host { ram, volumes, work, nodes, by_volume, .. } = self.host;
+        let Host { ram, volumes, work, nodes, by_volume, sharding, .. } = self.host;
         if let Some(old) = merge_volumes(volumes, heard) {
+            sharding.follow(volumes);
             let mut sizes =
                 old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));
             if sizes.any(|(old, new)| old.blocks != new.blocks) {

@@ -217,6 +217,17 @@ impl Shard {
             Purpose::Read | Purpose::Reload | Purpose::Warm => {
                 primary.directory.on_loaded(cx, &primary.log, load, bytes)
             }
+            Purpose::Inherited(heir, caching) => {
+                // The bytes may have moved on, or their keep may yet be undone.
+                let is_final =
+                    primary.log.is_open() && primary.log.is_current(cx, load.addr, load.version);
+                let bytes = match bytes {
+                    _ if load.addr == heir => Err(LoadFailure::NoCopy),
+                    Err(_) if !is_final => Err(LoadFailure::NoAnswer),
+                    bytes => bytes,
+                };
+                primary.directory.on_loaded(cx, &primary.log, load.of_heir(heir, caching), bytes)
+            }
             Purpose::Snapshot => primary.on_snapshot_load(cx, load, bytes),
             Purpose::Resync(attempt) => primary.log.on_copy_loaded(cx, attempt, load, bytes),
             Purpose::Scrub(batch) => primary.on_scrubbed(cx, batch, load, bytes),

@@ -4,6 +4,9 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Sample;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Version};
 
+use crate::inheritance::Whereabouts;
+use crate::lane::host::Cx;
+
 /// Why a block is being read.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Purpose {
@@ -14,6 +17,8 @@ pub(crate) enum Purpose {
     Reload,
     /// The same, for a block that RAM held before this term.
     Warm,
+    /// For one of those three, of this block of a clone, which inherits the bytes.
+    Inherited(BlockAddr, Caching),
     /// For this attempt at a resync.
     Resync(u64),
     /// To see that it is intact, and have the mirror compare its own. It may be one of a batch.
@@ -52,11 +57,20 @@ pub(crate) enum Purpose {
     },
 }
 
+/// The purposes of the directory's loads.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Caching {
+    Read,
+    Reload,
+    Warm,
+}
+
 impl Purpose {
     /// Whether the pacer began it.
     pub fn is_background(self) -> bool {
         use Purpose::*;
         matches!(self, Warm | Resync(_) | Scrub(_) | MirrorScrub | Reread)
+            || matches!(self, Inherited(_, Caching::Warm))
     }
 
     /// Whether it is part of a walk through all blocks, of which nobody wants the bytes.
@@ -84,5 +98,33 @@ pub(crate) struct Load {
 impl Load {
     pub fn of(entry: &ShardEntry, addr: BlockAddr, version: Version, purpose: Purpose) -> Self {
         Self { shard: entry.shard, addr, version, term: entry.term, purpose }
+    }
+
+    /// Turns the directory's load of an inherited block to where its bytes are. If nothing tells
+    /// that, it reads an unwritten block.
+    #[cold]
+    pub fn at_its_bytes(self, cx: &Cx<'_>) -> Self {
+        let addr = match cx.view(self.shard).find(self.addr) {
+            Whereabouts::At(own) if own == self.addr => return self,
+            Whereabouts::At(place) => place,
+            Whereabouts::Zeros | Whereabouts::Unknown => self.addr,
+        };
+        let caching = match self.purpose {
+            Purpose::Reload => Caching::Reload,
+            Purpose::Warm => Caching::Warm,
+            _ => Caching::Read,
+        };
+        let purpose = Purpose::Inherited(self.addr, caching);
+        Self { addr, version: cx.disk.version(self.shard, addr), purpose, ..self }
+    }
+
+    /// The load that [`Self::at_its_bytes`] has turned.
+    pub fn of_heir(self, addr: BlockAddr, caching: Caching) -> Self {
+        let purpose = match caching {
+            Caching::Read => Purpose::Read,
+            Caching::Reload => Purpose::Reload,
+            Caching::Warm => Purpose::Warm,
+        };
+        Self { addr, version: Version::INHERITED, purpose, ..self }
     }
 }

@@ -1,6 +1,7 @@
 //! The shards that a lane stores, and how that set follows the map.
 
 use onecopy_protocol::known_map::merge_entry;
+use onecopy_protocol::sharding::Sharding;
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Time};
@@ -22,6 +23,7 @@ pub(crate) struct Shards {
     pub partly_promised: Time,
     /// Indexed by shard id. Current only for the shards that are stored elsewhere.
     entries: Vec<ShardEntry>,
+    sharding: Sharding,
     pub leftovers: Leftovers,
     pub(super) census: Census,
 }
@@ -31,7 +33,8 @@ impl Shards {
         if cx.disk.needs_rereading() {
             cx.host.rereading.resume();
         }
-        let mut shards = Self { entries: map.shards.clone(), ..Self::default() };
+        let sharding = cx.host.sharding.clone();
+        let mut shards = Self { entries: map.shards.clone(), sharding, ..Self::default() };
         for entry in &map.shards {
             if !cx.host.has_shard(entry.shard) {
                 continue;
@@ -85,7 +88,7 @@ impl Shards {
     }
 
     pub fn id_of(&self, addr: BlockAddr) -> ShardId {
-        addr.shard(self.entries.len())
+        self.sharding.shard_of(addr)
     }
 
     pub fn of(&mut self, addr: BlockAddr) -> Option<&mut Shard> {

@@ -52,6 +52,7 @@ impl Primary {
             let write = self.log.commit(cx, addr);
             cx.host.review_due |= !self.hand_over.allows_writes();
             self.acknowledge(cx, &write, readers);
+            self.free_copy_in_base(cx, addr);
             self.note_write_ended(cx, addr);
         }
     }

@@ -107,7 +107,7 @@ impl Primary {
         let Step::Listing(from) = self.hand_over.step else { return };
         let ram = &cx.host.ram;
         let to = from + RamWalk::STEP;
-        let addrs = cx.host.ram_walk.take(ram, self.shard, cx.host.shard_count).into_iter();
+        let addrs = cx.host.ram_walk.take(ram, self.shard, &cx.host.sharding).into_iter();
         let mut blocks = Vec::from_iter(addrs.map(|addr| (addr, ram.bequest(addr))));
         blocks.extend(self.directory.bequeath(RamWalk::STEP - blocks.len()));
         let is_last = to >= ram.high_water();

@@ -119,7 +119,7 @@ impl Primary {
 
     /// Keeps the mirror's flash cache as warm as this server's, ready for a takeover.
     pub fn share_favoured(&self, cx: &mut Cx<'_>, favoured: &[BlockAddr]) {
-        let own = favoured.iter().filter(|addr| addr.shard(cx.host.shard_count) == self.shard);
+        let own = favoured.iter().filter(|&&addr| cx.host.sharding.shard_of(addr) == self.shard);
         let addrs: Vec<_> = own.copied().collect();
         if !addrs.is_empty() && self.log.has_mirror(cx) {
             self.log.tell(cx, self.log.partner(), ToMirror::Favour(addrs));

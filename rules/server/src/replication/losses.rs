@@ -17,6 +17,7 @@ impl ShardState {
     pub(crate) fn has_skipped(&self, entry: &ShardEntry, version: Version) -> bool {
         version >= entry.loss_accepted_below
             && self.receipts.gaps.contains(version)
+            && (version != Version::INHERITED || !Guard::InheritedIsInNoGap.holds())
             && Guard::SkippedVersionRefuses.holds()
     }
 

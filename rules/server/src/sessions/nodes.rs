@@ -472,7 +472,7 @@ impl Cx<'_> {
     pub fn prove(&mut self, Caller { sender, addr, .. }: Caller, version: Version) {
         if sender.account.is_some()
             && let Some(connection) = self.host.nodes.connections.get_mut(&sender.conn)
-            && let shard = addr.shard(self.host.shard_count)
+            && let shard = self.host.sharding.shard_of(addr)
             && let proved = connection.proved.entry(shard).or_default()
             && *proved < version
         {
@@ -483,7 +483,7 @@ impl Cx<'_> {
 
     /// Sends a reply that asks the caller to try again, and remembers to tell it when.
     pub fn turn_away(&mut self, caller: Caller, reply: Reply<'_>) {
-        let shard = caller.addr.shard(self.host.shard_count);
+        let shard = self.host.sharding.shard_of(caller.addr);
         self.host.nodes.turned_away.insert((shard, caller.sender.conn));
         self.host.counters.busy += u64::from(reply == Reply::Busy);
         self.reply(caller, None, reply);

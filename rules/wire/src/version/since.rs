@@ -18,9 +18,16 @@ thread_local! {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Since<const V: u16, T>(pub T);
 
+impl<const V: u16, T> Since<V, T> {
+    /// Whether the message at hand has the field.
+    pub(crate) fn is_written_to(&self, out: &impl Serializer) -> bool {
+        out.is_human_readable() || SPOKEN.get().0 >= V
+    }
+}
+
 impl<const V: u16, T: Serialize> Serialize for Since<V, T> {
     fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
-        match out.is_human_readable() || SPOKEN.get().0 >= V {
+        match self.is_written_to(&out) {
             true => self.0.serialize(out),
             false => out.serialize_unit(),
         }

@@ -54,17 +54,29 @@ impl Snapshots {
     pub(super) fn fold(&self, snapshot: VolumeId) -> Result<Deletion, SnapshotError> {
         let map = self.control.map()?;
         let Some((volume, _)) = map.volumes.snapshot(snapshot) else { return Ok(Deletion::Whole) };
+        if !self.walk_to_end(&map, snapshot)? {
+            return Ok(Deletion::Unfinished);
+        }
+        self.control.edit_snapshots(volume, SnapshotEdit::Drop(snapshot))?;
+        Ok(Deletion::Whole)
+    }
+
+    /// Takes every shard's [`Fold`] of this id. Says whether they have left no block.
+    pub(super) fn walk_to_end(
+        &self,
+        map: &ClusterMap,
+        snapshot: VolumeId,
+    ) -> Result<bool, SnapshotError> {
         let mut left = Vec::from_iter(map.shards.iter().map(|it| it.shard));
         for _ in 0..WALKS {
             left = self.walk_all(snapshot, &left)?;
             if left.is_empty() {
-                self.control.edit_snapshots(volume, SnapshotEdit::Drop(snapshot))?;
-                return Ok(Deletion::Whole);
+                return Ok(true);
             }
             // A primary hears by a heartbeat that its mirror has room again.
             thread::sleep(2 * HEARTBEAT);
         }
-        Ok(Deletion::Unfinished)
+        Ok(false)
     }
 
     /// Follows each shard to its next primary. Gives those in which some blocks are left.

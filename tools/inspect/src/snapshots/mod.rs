@@ -1,7 +1,8 @@
-//! Takes and deletes snapshots, by orders to the coordinators and steps at the primaries.
+//! Takes and deletes snapshots and flattens clones, by orders to the coordinators and steps at the primaries.
 //!
 //! A tool that stops half way harms no snapshot. The next one gives up or folds what it has left.
 
+mod flattening;
 mod folding;
 mod taking;
 
@@ -12,6 +13,7 @@ use onecopy_net::admin::ServerClient;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 
+pub use self::flattening::Flattening;
 pub use self::folding::Deletion;
 use crate::census::dial;
 

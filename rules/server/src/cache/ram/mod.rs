@@ -24,6 +24,7 @@ use onecopy_policy::{Lookup, RamPolicy, Rank};
 use onecopy_protocol::ahead::AheadBuffer;
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::sharding::Sharding;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::{
     BLOCK_SIZE, Block, BlockAddr, Bytes, Checksum, Content, ShardId, Token, Version, copy,
@@ -102,7 +103,7 @@ pub(crate) struct Ram {
     index: Index,
     quotas: Quotas,
     sweep: Sweep<ShardId>,
-    shard_count: usize,
+    sharding: Sharding,
     policy: RamPolicy,
     ahead: FetchAhead,
     pub hottest: Hottest,
@@ -110,7 +111,7 @@ pub(crate) struct Ram {
 }
 
 impl Ram {
-    pub fn new(arena: Arena, volumes: &Volumes, shard_count: usize) -> Self {
+    pub fn new(arena: Arena, volumes: &Volumes, sharding: Sharding) -> Self {
         let capacity = arena.len() / size_of::<Block>();
         assert!(u32::try_from(capacity * MAX_RATIO).is_ok(), "RAM is under 8 TiB");
         let mut ram = Self {
@@ -127,7 +128,7 @@ impl Ram {
             index: Index::new(capacity),
             quotas: Quotas::new(capacity),
             sweep: Sweep::new(capacity),
-            shard_count,
+            sharding,
             policy: RamPolicy::new(capacity),
             ahead: FetchAhead::default(),
             hottest: Hottest::default(),
@@ -182,7 +183,7 @@ impl Ram {
 
     /// Whether a copy is from a term that has ended, and only waits for the sweep.
     pub fn is_void(&self, it: &Resident) -> bool {
-        self.sweep.is_void(it.addr.shard(self.shard_count), it.token)
+        self.sweep.is_void(self.sharding.shard_of(it.addr), it.token)
     }
 
     pub fn find(&self, addr: BlockAddr) -> Option<(u32, Resident)> {

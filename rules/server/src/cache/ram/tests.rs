@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use onecopy_protocol::sharding::Sharding;
 use onecopy_wire::block::mix;
 use onecopy_wire::map::{Share, Volume};
 use onecopy_wire::{BLOCK_SIZE, Time, VolumeId, checksum};
@@ -92,7 +93,8 @@ pub fn server(slots: usize, lanes: usize, ram_limit: Option<Share>) -> (RamPool,
     let (mut pool, arenas) = RamPool::new(slots, lanes, allocate).unwrap();
     (0..lanes).for_each(|lane| pool.note_leads(lane, (lane..SHARDS).step_by(lanes).count()));
     let lanes = arenas.into_iter().enumerate().map(|(index, arena)| {
-        let (mut ram, mut copies) = (Ram::new(arena, &volumes, SHARDS), Copies::default());
+        let (mut ram, mut copies) =
+            (Ram::new(arena, &volumes, Sharding::new(SHARDS)), Copies::default());
         ram.take_first(&mut copies, &mut pool, index, &volumes);
         Lane { index, ram, copies, last_token: 0 }
     });

@@ -29,7 +29,7 @@ impl Directory {
     /// for no write, as others could keep it waiting for good. Like a read, it then gets no grant.
     pub fn claim(&mut self, cx: &mut Cx<'_>, log: &Log, caller: Caller) {
         let addr = caller.addr;
-        let version = cx.disk.version(self.shard, addr);
+        let version = cx.version(self.shard, addr);
         let is_shared = cx.host.volumes.attachment(addr.volume()).is_none();
         if is_shared && log.may_show(cx.now, version) && self.is_outrun(cx.now, log, caller) {
             return cx.reply(caller, None, Reply::Claimed(version));

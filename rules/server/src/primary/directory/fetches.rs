@@ -23,7 +23,7 @@ impl Directory {
                 self.read_ram(cx, log, caller, Use::Fetch, slot, it);
             }
             None if cx.host.ram.staged(addr).is_none() && cx.may_read_ahead() => {
-                let since = cx.disk.version(self.shard, addr);
+                let since = cx.version(self.shard, addr);
                 let reader = Reader { caller, since, wanted_for: Use::Fetch, _place: None };
                 self.transits.begin(addr).readers.push(reader);
                 cx.host.counters.reads_ahead += 1;

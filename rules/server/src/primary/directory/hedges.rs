@@ -52,7 +52,7 @@ impl Directory {
             return;
         }
         // The readers were admitted to that version. A deleted volume's blocks read as zeros.
-        match cx.disk.version(self.shard, addr) == version {
+        match cx.version(self.shard, addr) == version {
             true => self.load_for_readers(cx, addr, version),
             false => self.fail_readers(cx, log, addr, version, LoadFailure::NoAnswer),
         }

@@ -94,8 +94,8 @@ impl Directory {
             cx.host.ram.void_shard(self.shard, token);
         }
         if Guard::TermEndsStaged.holds() {
-            let shards = cx.host.shard_count;
-            cx.unstage_all(|addr| addr.shard(shards) == self.shard);
+            let sharding = cx.host.sharding.clone();
+            cx.unstage_all(|addr| sharding.shard_of(addr) == self.shard);
         }
     }
 }

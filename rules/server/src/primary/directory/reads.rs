@@ -58,7 +58,7 @@ impl Directory {
         if self.read_staged(cx, log, caller, wanted_for) {
             return;
         }
-        let version = cx.disk.version(self.shard, addr);
+        let version = cx.version(self.shard, addr);
         if !log.may_show(cx.now, version) {
             return cx.turn_away(caller, Reply::Busy);
         }
@@ -178,7 +178,8 @@ impl Directory {
         purpose: Purpose,
     ) {
         self.transits.begin(addr).loading = Some(version);
-        cx.load(Load { shard: self.shard, addr, version, term: self.term, purpose });
+        let load = Load { shard: self.shard, addr, version, term: self.term, purpose };
+        cx.load(if version == Version::INHERITED { load.at_its_bytes(cx) } else { load });
     }
 
     pub fn on_loaded(&mut self, cx: &mut Cx<'_>, log: &Log, load: Load, bytes: Bytes<'_>) {

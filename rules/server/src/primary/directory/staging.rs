@@ -28,7 +28,7 @@ impl Directory {
             if addr.block() < end && !has_copy && self.is_quiet(log, addr) && cx.may_read_ahead() {
                 if cx.reserve_staging(addr) {
                     cx.host.counters.reads_ahead += 1;
-                    self.load(cx, addr, cx.disk.version(self.shard, addr), Purpose::Read);
+                    self.load(cx, addr, cx.version(self.shard, addr), Purpose::Read);
                 } else {
                     cx.host.counters.reads_ahead_dropped += 1;
                 }

@@ -118,7 +118,7 @@ impl Directory {
             run.iter().for_each(|&(addr, reads)| cx.host.ram.inherit(addr, reads));
             let mut addrs = Vec::from_iter(run.iter().map(|&(addr, _)| addr));
             addrs.retain(|&addr| {
-                addr.shard(cx.host.shard_count) == self.shard && self.is_absent(cx, addr)
+                cx.host.sharding.shard_of(addr) == self.shard && self.is_absent(cx, addr)
             });
             match holder(cx, run[0].0.volume())
                 .map(|_| taker(&self.warming.takers, cx, run[0].0.volume()))

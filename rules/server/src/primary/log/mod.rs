@@ -190,14 +190,14 @@ impl Log {
     pub fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
         // The blocks of a deleted volume look unwritten again.
         !self.is_writing(addr)
-            && cx.disk.version(self.shard, addr) == version
+            && cx.version(self.shard, addr) == version
             && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
     }
 
     /// That of the block's last ordered write, committed or not.
     pub fn last_version(&self, cx: &Cx<'_>, addr: BlockAddr) -> Version {
         let uncommitted = self.pending.of(addr).last().copied();
-        uncommitted.unwrap_or_else(|| cx.disk.version(self.shard, addr))
+        uncommitted.unwrap_or_else(|| cx.version(self.shard, addr))
     }
 
     /// Gives a write the next version, and sends it to every disk. With no bytes it is a discard,

@@ -50,6 +50,7 @@ impl Primary {
                 Comparison::Differs => {
                     cx.dispute(self.shard, addr);
                     self.directory.distrust(cx, addr);
+                    self.distrust_heirs(cx, addr);
                 }
                 // Another holder may vouch for it, and the search for damaged blocks asks them all.
                 Comparison::Unknown if Guard::LoneCrcIsAskedAgain.holds() => {

@@ -16,7 +16,7 @@ use crate::lane::host::Cx;
 use crate::primary::Primary;
 
 /// The blocks of a step. They share a commit with callers' writes.
-const PAGE: usize = 64;
+pub(super) const PAGE: usize = 64;
 
 /// What a block of the deleted snapshot is to the next older one.
 enum Need {
@@ -35,6 +35,8 @@ impl Primary {
         let is_informed = fold.term <= self.log.term() && fold.volumes_revision <= volumes.revision;
         if !is_informed || !self.log.is_open() {
             return None;
+        } else if let Some(clone) = volumes.clone_with_base(snapshot) {
+            return Some(self.flatten(cx, clone, after));
         } else if volumes.is_deleted(snapshot) {
             return Some(Folded::Passed { last: None, has_left_some: false });
         }
@@ -48,14 +50,7 @@ impl Primary {
         }
         let blocks = walk(cx.disk, self.shard, snapshot, 0..Snapshot::MAX_BLOCKS, after);
         let page = Vec::from_iter(blocks.take(PAGE));
-        let left = Vec::from_iter(page.iter().filter_map(|&it| self.fold_block(cx, it).err()));
-        Some(match left.contains(&Refused::ForNow) {
-            true => Folded::Working,
-            false => Folded::Passed {
-                last: page.get(PAGE - 1).map(|it| it.addr),
-                has_left_some: !left.is_empty(),
-            },
-        })
+        Some(progress(&page, page.iter().map(|&it| self.fold_block(cx, it))))
     }
 
     /// Takes the block's next step. It succeeds once the block is not needed.
@@ -93,6 +88,21 @@ impl Primary {
             }
             _ => Need::None,
         }
+    }
+}
+
+/// Takes the `steps` of a page's blocks.
+pub(super) fn progress(
+    page: &[disk::Stored],
+    steps: impl Iterator<Item = Result<(), Refused>>,
+) -> Folded {
+    let left = Vec::from_iter(steps.filter_map(Result::err));
+    match left.contains(&Refused::ForNow) {
+        true => Folded::Working,
+        false => Folded::Passed {
+            last: page.get(PAGE - 1).map(|it| it.addr),
+            has_left_some: !left.is_empty(),
+        },
     }
 }
 

@@ -23,7 +23,7 @@ impl Primary {
     /// Whether a write of the block must wait for a read of the disk.
     #[inline]
     pub(in crate::primary) fn lacks_old_bytes(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
-        self.due_keep(cx, addr).is_some() && self.in_memory(self.old_version(cx, addr)).is_none()
+        self.due_keep(cx, addr).is_some() && self.old_bytes(cx, addr).is_err()
     }
 
     /// The same, and it sees to that read.
@@ -32,11 +32,8 @@ impl Primary {
         cx: &mut Cx<'_>,
         addr: BlockAddr,
     ) -> bool {
-        let lacks = self.lacks_old_bytes(cx, addr);
-        if lacks {
-            self.load_for_snapshot(cx, addr).is_for_keep = true;
-        }
-        lacks
+        let place = self.due_keep(cx, addr).and_then(|_| self.old_bytes(cx, addr).err());
+        place.map(|place| self.load_for_snapshot(cx, place).keeps.insert(addr)).is_some()
     }
 
     /// Call it before a node's write is ordered. Gives that write's reply, if it must not be.
@@ -47,7 +44,7 @@ impl Primary {
         addr: BlockAddr,
     ) -> Option<Reply<'static>> {
         let place = self.due_keep(cx, addr)?;
-        let old = self.in_memory(self.old_version(cx, addr)).ok_or(Refused::ForNow);
+        let old = self.old_bytes(cx, addr).or(Err(Refused::ForNow));
         let write = old.and_then(|old| self.own_write(cx, place, old));
         write.map(|it| self.order_keep(cx, addr, it)).err().map(Refused::reply)
     }
@@ -56,12 +53,14 @@ impl Primary {
     pub(super) fn on_old_bytes(
         &mut self,
         cx: &mut Cx<'_>,
-        loaded: Wanted,
+        addr: BlockAddr,
+        (loaded, version): Wanted,
         old: Option<Stored<'_>>,
     ) {
-        let (addr, version) = loaded;
-        let old = old.filter(|it| !matches!(it, Stored::Lost) || self.is_past_hope(cx, addr));
-        let due = self.due_keep(cx, addr).filter(|_| self.old_version(cx, addr) == version);
+        let old = old.filter(|it| !matches!(it, Stored::Lost) || self.is_past_hope(cx, loaded));
+        let is_current = self.old_bytes(cx, addr).err() == Some(loaded)
+            && cx.disk.version(self.shard, loaded) == version;
+        let due = self.due_keep(cx, addr).filter(|_| is_current);
         if let Some(place) = due.filter(|_| self.writes.holds(addr)) {
             match old.ok_or(Refused::ForNow).and_then(|old| self.own_write(cx, place, old)) {
                 Ok(write) => self.order_keep(cx, addr, write),
@@ -116,10 +115,11 @@ impl Primary {
         is_due.then_some(place)
     }
 
-    fn old_version(&self, cx: &Cx<'_>, addr: BlockAddr) -> Version {
-        match Guard::KeepTakesLastOrdered.holds() {
-            true => self.log.last_version(cx, addr),
-            false => cx.disk.version(self.shard, addr),
+    fn old_bytes(&self, cx: &Cx<'_>, addr: BlockAddr) -> Result<Stored<'_>, BlockAddr> {
+        match self.log.last_version(cx, addr) {
+            Version::INHERITED if !Guard::KeepOfInherited.holds() => Ok(Stored::Zeros),
+            last if Guard::KeepTakesLastOrdered.holds() => self.in_memory(cx, addr, last),
+            _ => self.in_memory(cx, addr, cx.disk.version(self.shard, addr)),
         }
     }
 }

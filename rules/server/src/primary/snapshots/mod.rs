@@ -4,13 +4,17 @@
 //! - A block's first write after the newest cut follows a [keep](keeps) of its old bytes.
 //! - A [read](reads) takes the first keep from its snapshot on, or else the volume's block.
 //! - A deleted snapshot is [folded](folds) into the next older one.
+//! - A [clone](clones) is flattened in the same steps.
 //!
 //! Its state is [`Snapshots`], and none of that outlasts the term. Nothing here is ever cached.
 
+mod clones;
 mod cuts;
 mod folds;
 mod keeps;
 mod reads;
+
+use std::collections::BTreeSet;
 
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Fingerprint, WriteId};
@@ -22,6 +26,7 @@ use rustc_hash::FxHashMap;
 use self::cuts::Hold;
 use self::keeps::Keep;
 use crate::disk::Intact;
+use crate::inheritance::Whereabouts;
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::primary::Primary;
@@ -44,7 +49,10 @@ pub(super) struct Snapshots {
 struct Waiting {
     /// Each with its snapshot's cut.
     readers: Vec<(Caller, Version)>,
-    is_for_keep: bool,
+    /// The blocks whose writes wait for these old bytes. Clones may inherit the same.
+    keeps: BTreeSet<BlockAddr>,
+    /// The clones' blocks that are to get a copy of them.
+    flattens: BTreeSet<BlockAddr>,
     is_for_fold: bool,
 }
 
@@ -86,16 +94,20 @@ impl Primary {
         for (caller, cut) in waiting.readers {
             reads::answer(cx, caller, cut, found);
         }
-        if waiting.is_for_keep {
-            self.on_old_bytes(cx, (addr, version), found);
+        for written in waiting.keeps {
+            self.on_old_bytes(cx, written, (addr, version), found);
         }
-        if let (true, Ok(content)) = (waiting.is_for_fold, bytes) {
+        let Ok(content) = bytes else { return };
+        for heir in waiting.flattens {
+            self.on_flatten_load(cx, heir, Stored::of(content));
+        }
+        if waiting.is_for_fold {
             self.on_fold_load(cx, addr, Stored::of(content));
         }
     }
 
     /// Whether every holder has refused the block, or has been given up.
-    fn is_listed_as_lost(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+    pub(super) fn is_listed_as_lost(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
         cx.disk.condition(self.shard, addr).flaw.is_some_and(|it| it.is_lost)
     }
 
@@ -109,11 +121,25 @@ impl Primary {
         })
     }
 
-    /// What a version holds, if that takes no read of the disk.
-    fn in_memory(&self, version: Version) -> Option<Stored<'_>> {
-        if version == Version::ZERO {
-            return Some(Stored::Zeros);
+    /// What a block holds at its last or its published version, or else where to read that.
+    fn in_memory(
+        &self,
+        cx: &Cx<'_>,
+        addr: BlockAddr,
+        version: Version,
+    ) -> Result<Stored<'_>, BlockAddr> {
+        if let Some(ordered) = self.in_log(version) {
+            return Ok(ordered);
         }
+        match cx.view(self.shard).find(addr) {
+            Whereabouts::At(place) => Err(place),
+            Whereabouts::Zeros => Ok(Stored::Zeros),
+            Whereabouts::Unknown => Ok(Stored::Lost),
+        }
+    }
+
+    /// What an uncommitted version holds.
+    fn in_log(&self, version: Version) -> Option<Stored<'_>> {
         Some(match self.log.uncommitted(version)?.record() {
             Record::Write { content, .. } => Stored::of(content),
             _ => Stored::Lost,

@@ -30,12 +30,16 @@ impl Primary {
             Err(failure) => return cx.reply(caller, None, Reply::Failed(failure)),
         };
         // A keep need not have committed: its bytes are from before the cut, which has.
-        if let Some(found) = self.in_memory(self.log.last_version(cx, source)) {
-            return answer(cx, caller, cut, Some(found));
-        }
-        let readers = &mut self.load_for_snapshot(cx, source).readers;
+        let place = match self.in_memory(cx, source, self.log.last_version(cx, source)) {
+            Ok(found) => return answer(cx, caller, cut, Some(found)),
+            Err(place) => place,
+        };
+        let readers = &mut self.load_for_snapshot(cx, place).readers;
         // A node waits for a block once, so asking again and again takes no memory.
-        let earlier = readers.extract_if(.., |it| it.0.sender.conn == caller.sender.conn).next();
+        let is_same = |(it, _): &mut (Caller, _)| {
+            (it.sender.conn, it.addr) == (caller.sender.conn, caller.addr)
+        };
+        let earlier = readers.extract_if(.., is_same).next();
         readers.push((caller, cut));
         earlier.into_iter().for_each(|(it, _)| cx.reply(it, None, Reply::Busy));
     }

@@ -85,7 +85,7 @@ impl Primary {
         for (caller, _) in self.writes.settles.waiting.drain(..due) {
             let reply = match is_deleted(&cx.host.volumes, caller.addr) {
                 true => Reply::Failed(Failure::UnknownVolume),
-                false => Reply::Settled(cx.disk.version(self.shard, caller.addr)),
+                false => Reply::Settled(cx.version(self.shard, caller.addr)),
             };
             cx.reply(caller, None, reply);
         }

@@ -1,0 +1,119 @@
+//! Finds the bytes of a block that a clone has not written.
+//!
+//! They are in its base, or else where its parent has them, and always in the same shard. They never
+//! change, and each move of them is published at the new place first. So the disk's index is enough.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_wire::clones::{Cloned, Parent};
+use onecopy_wire::map::Volumes;
+use onecopy_wire::snapshot::Snapshot;
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
+
+use crate::disk::Disk;
+use crate::lane::host::Cx;
+
+/// Where a block's published bytes are.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Whereabouts {
+    At(BlockAddr),
+    Zeros,
+    /// An accepted loss has taken a record that would tell.
+    Unknown,
+}
+
+/// A shard's published blocks, as its volumes' readers see them.
+#[derive(Clone, Copy)]
+pub(crate) struct View<'a> {
+    pub disk: &'a dyn Disk,
+    pub volumes: &'a Volumes,
+    pub shard: ShardId,
+}
+
+impl Cx<'_> {
+    #[inline]
+    pub fn view(&self, shard: ShardId) -> View<'_> {
+        View { disk: self.disk, volumes: &self.host.volumes, shard }
+    }
+
+    /// See [`View::version`].
+    #[inline]
+    pub fn version(&self, shard: ShardId, addr: BlockAddr) -> Version {
+        self.view(shard).version(addr)
+    }
+}
+
+impl View<'_> {
+    /// The version that nodes are shown.
+    #[inline]
+    pub fn version(self, addr: BlockAddr) -> Version {
+        match self.disk.version(self.shard, addr) {
+            Version::ZERO if self.inherited(addr) != Whereabouts::Zeros => Version::INHERITED,
+            version => version,
+        }
+    }
+
+    /// A block that has a version of its own is at its address, also if that is a discard's.
+    pub fn find(self, addr: BlockAddr) -> Whereabouts {
+        if self.has(addr) { Whereabouts::At(addr) } else { self.inherited(addr) }
+    }
+
+    /// Whether the address has a version, and that is no discard's.
+    pub fn has_data(self, addr: BlockAddr) -> bool {
+        let listed = || self.disk.list(self.shard, addr.region(), addr, 1).pop();
+        self.disk.checksum(self.shard, addr).is_some()
+            || self.has(addr) && listed().is_some_and(|it| !it.discarded)
+    }
+
+    /// Ids that together have a version of every block which the volume inherits. A block is under
+    /// an earlier one of them before it is under a later one.
+    pub fn forebears(self, volume: VolumeId) -> Vec<VolumeId> {
+        let base = |id| self.volumes.cloned(id).map(|_| Cloned::base(id));
+        let ancestors = self.volumes.ancestors(volume).map(|it| [Some(it.volume), base(it.volume)]);
+        let mut ids =
+            Vec::from_iter([base(volume)].into_iter().chain(ancestors.flatten()).flatten());
+        ids.reverse();
+        ids
+    }
+
+    fn has(self, addr: BlockAddr) -> bool {
+        self.disk.version(self.shard, addr) != Version::ZERO
+    }
+
+    fn inherited(self, addr: BlockAddr) -> Whereabouts {
+        let clone = self.volumes.cloned(addr.volume());
+        let Some(clone) = clone.filter(|_| addr.block() < Snapshot::MAX_BLOCKS) else {
+            return Whereabouts::Zeros;
+        };
+        let copy = addr.within(Cloned::base(addr.volume()));
+        match clone.parent {
+            _ if self.has_data(copy) => Whereabouts::At(copy),
+            Some(parent) => self.in_snapshot(parent, addr),
+            // Only a write of the block frees its copy.
+            None if self.has(copy) => Whereabouts::Unknown,
+            None => Whereabouts::Zeros,
+        }
+    }
+
+    /// As a reader of the snapshot finds it.
+    fn in_snapshot(self, Parent { volume, snapshot }: Parent, addr: BlockAddr) -> Whereabouts {
+        let all = self.volumes.snapshots_of(volume);
+        let from_it = &all[all.partition_point(|it| it.id < snapshot)..];
+        let cut = self.disk.version(self.shard, Snapshot::marker(snapshot, self.shard));
+        match from_it.first().filter(|it| it.id == snapshot && cut != Version::ZERO) {
+            None => return Whereabouts::Unknown,
+            Some(it) if addr.block() >= it.blocks => return Whereabouts::Zeros,
+            Some(_) => {}
+        }
+        let live = addr.within(volume);
+        let place = match self.disk.version(self.shard, live) {
+            Version::ZERO => return self.inherited(live),
+            version if version < cut || !Guard::CloneReadsAtCut.holds() => Some(live),
+            _ => from_it.iter().map(|it| addr.within(it.id)).find(|&it| self.has(it)),
+        };
+        match place {
+            Some(place) if self.has_data(place) => Whereabouts::At(place),
+            Some(_) => Whereabouts::Zeros,
+            None => Whereabouts::Unknown,
+        }
+    }
+}
