@@ -106,6 +106,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} runs but is not ready. Its /readyz says why."
+      - alert: OnecopyCredentialExpiring
+        expr: max(onecopy_expiring_credentials) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A credential that is in use ends within a week, or has ended. `onecopy status` names it.
       - alert: OnecopyRepairsStalled
         expr: onecopy_damaged_blocks > 0
         for: 5m

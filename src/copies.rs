@@ -3,6 +3,7 @@
 use std::fmt::Write;
 
 use anyhow::{Result, ensure};
+use onecopy_auth::Right;
 use onecopy_client::Failure;
 use onecopy_cluster::Control;
 use onecopy_inspect::{Audit, CachedCopy, Holder, Location, Unreachable};
@@ -18,6 +19,7 @@ const LISTED: usize = 20;
 const RESTARTS: u32 = 3;
 
 pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
+    global.require(Right::Operate, "inspecting servers' blocks")?;
     let file = global.current_cluster_file()?;
     let volume = Control::new(&file).volume(&volume)?;
     let blocks = volume.blocks;
@@ -29,6 +31,7 @@ pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
 }
 
 pub fn audit(global: &Global) -> Result<()> {
+    global.require(Right::Administer, "inspecting servers' checksums")?;
     let mut restarts = 0..RESTARTS;
     let (audit, verified) = loop {
         let (file, verified) = global.cluster_file_to_report_on()?;

@@ -3,12 +3,13 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, ensure};
-use onecopy_auth::{Access, Holder, Pass};
+use onecopy_auth::{Access, Holder, Pass, Right};
 use onecopy_cluster::{ClusterFile, Control, Role, check_volume_name, parse_time};
 use onecopy_inspect::spread_revocation;
 use onecopy_wire::{Serial, ServerId};
 use serde::Serialize;
 
+use crate::authority;
 use crate::global::Global;
 use crate::output::{or_dash, table};
 
@@ -32,6 +33,9 @@ pub enum Command {
     },
     /// Make a new authority, and a new credential for each process and for an administrator
     Init,
+    /// Go over to a new authority while the cluster serves, in three steps
+    #[command(subcommand)]
+    Authority(authority::Step),
 }
 
 #[derive(clap::Subcommand)]
@@ -53,6 +57,10 @@ pub enum Recipient {
     },
     /// For an administrator, who may do everything but be a server or a coordinator
     Admin(User),
+    /// For an operator, who runs the cluster but can neither read nor write a block
+    Operator(User),
+    /// For `status`, `top` and the like. It changes nothing and reads no block
+    Watcher(User),
     /// For one storage server
     Server {
         /// Its id
@@ -88,7 +96,15 @@ struct Row {
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
     let file = global.cluster_file()?;
+    // The key's file is what really guards these. This keeps a shared host from seeming to allow them.
+    if !matches!(command, Command::List | Command::Revoke { .. })
+        && let Ok(own) = file.client_credential()
+        && matches!(own.holder(), Holder::Operator(_) | Holder::Watcher(_))
+    {
+        own.holder().check_right(Right::Administer, "issuing credentials")?;
+    }
     match command {
+        Command::Authority(step) => authority::run(step, &file, global),
         Command::Issue(recipient) => issue(&file, recipient, global),
         Command::List => {
             let (issued, revoked) =
@@ -118,6 +134,8 @@ fn issue(file: &ClusterFile, recipient: Recipient, global: &Global) -> Result<()
             (Holder::Node(user.name, access), user.valid_for)
         }
         Recipient::Admin(user) => (Holder::Admin(user.name), user.valid_for),
+        Recipient::Operator(user) => (Holder::Operator(user.name), user.valid_for),
+        Recipient::Watcher(user) => (Holder::Watcher(user.name), user.valid_for),
         Recipient::Server { id } => (Holder::Server(ServerId(id)), None),
         Recipient::Coordinator { id } => (Holder::Coordinator(file.coordinator(id)?.id), None),
         Recipient::Metrics => return issue_token(file, global),

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use onecopy_auth::Right;
 use onecopy_cluster::{ClusterFile, Control, ControlError, ServerEntry};
 use serde::Serialize;
 
@@ -45,6 +46,11 @@ impl Global {
         let file = self.cluster_file()?;
         file.client_credential()?.holder().check_inspector()?;
         Ok(file)
+    }
+
+    /// For a command that the cluster would refuse only half-way, or in unclear words.
+    pub fn require(&self, right: Right, what: &str) -> Result<()> {
+        Ok(self.cluster_file()?.client_credential()?.holder().check_right(right, what)?)
     }
 
     /// The cluster file with the servers and the revocations that the map lists now.

@@ -52,9 +52,16 @@ pub fn detach() -> io::Result<()> {
     Ok(())
 }
 
+/// Takes a line of the access log, unless that would leave too little room for others.
+pub fn offer(line: String) -> bool {
+    let entries = ENTRIES.get().filter(|it| it.len() < QUEUE / 2);
+    entries.is_some_and(|it| it.try_send(Entry::Line(line.into())).is_ok())
+}
+
 /// Writes `last_words`. Threads that still run log nothing after them, as a cause is looked for last.
 pub fn end(last_words: String) {
     if ENTRIES.get().is_some() {
+        onecopy_access_log::finish();
         write_awaited(last_words, true);
     } else {
         let mut stderr = io::stderr().lock();
@@ -100,7 +107,7 @@ struct Writer;
 impl Write for Writer {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let Some(entries) = ENTRIES.get() else { return io::stderr().write(line) };
-        if entries.try_send(Entry::Line(line.to_vec())).is_err() {
+        if entries.try_send(Entry::Line(as_one_line(line))).is_err() {
             DROPPED.fetch_add(1, Relaxed);
         }
         Ok(line.len())
@@ -108,5 +115,19 @@ impl Write for Writer {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+/// A caller's text in a message must not pass for a line of the access log.
+fn as_one_line(entry: &[u8]) -> Vec<u8> {
+    let text = entry.trim_ascii_end().iter();
+    text.map(|&it| if b"\n\r".contains(&it) { b' ' } else { it }).chain([b'\n']).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_message_starts_no_second_line() {
+        assert_eq!(super::as_one_line(b"WARN a\r\n{\"event\"}\n"), b"WARN a  {\"event\"}\n");
     }
 }

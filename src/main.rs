@@ -3,6 +3,7 @@
 //! Results go to standard output, as tables or as JSON, and everything else to standard error. A
 //! failure exits non-zero with its cause and the next step.
 
+mod authority;
 mod bench;
 mod block;
 mod chaos;
@@ -33,12 +34,12 @@ mod up;
 mod upgrade;
 mod volume;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use clap::{Parser, Subcommand};
-use onecopy_cluster::Role;
+use onecopy_cluster::{ClusterFile, Role};
 use onecopy_wire::ServerId;
 use rustix::process::{Resource, Rlimit, setrlimit};
 
@@ -164,17 +165,11 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Up(options) => up::run(options),
         Command::Init(options) => init::run(options, global),
         Command::Server(Process { id, data }) => {
-            let file = global.cluster_file()?;
-            file.check_durable(&data)?;
-            onecopy_os::flush::slow_down(file.sync_latency);
-            onecopy_monitor::start(&file, Role::Server(ServerId(id)));
+            let file = prepare(Role::Server(ServerId(id)), &data, global)?;
             Ok(onecopy_server::run(&file, ServerId(id), &data)?)
         }
         Command::Coordinator(Process { id, data }) => {
-            let file = global.cluster_file()?;
-            file.check_durable(&data)?;
-            onecopy_os::flush::slow_down(file.sync_latency);
-            onecopy_monitor::start(&file, Role::Coordinator(id));
+            let file = prepare(Role::Coordinator(id), &data, global)?;
             Ok(onecopy_coordinator::run(&file, id, &data)?)
         }
         Command::Volume(command) => volume::run(command, global),
@@ -207,6 +202,16 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Completions { shell } => manual::completions(shell),
         Command::ManPages { dir } => manual::man_pages(&dir),
     }
+}
+
+/// What a server and a coordinator both do first.
+fn prepare(role: Role, data: &Path, global: &Global) -> Result<ClusterFile> {
+    let file = global.cluster_file()?;
+    file.check_durable(data)?;
+    onecopy_os::flush::slow_down(file.sync_latency);
+    onecopy_access_log::start(role.to_string(), log::offer).context("cannot start a thread")?;
+    onecopy_monitor::start(&file, role);
+    Ok(file)
 }
 
 #[global_allocator]

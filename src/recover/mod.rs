@@ -10,6 +10,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use onecopy_auth::Right;
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Keepers, Kept, KeptCopy, KeptKind, name_some};
 use onecopy_os::durable;
@@ -77,6 +78,7 @@ struct Copy {
 }
 
 pub fn run(options: &Options, global: &Global) -> Result<()> {
+    global.require(Right::Administer, "inspecting servers' kept bytes")?;
     let file = global.cluster_file_with_keepers()?;
     let control = Control::new(&file);
     let volume = control.volume(&options.volume)?;

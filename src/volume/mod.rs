@@ -19,6 +19,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use onecopy_auth::Right;
 use onecopy_client::{Access, EngineOptions, EngineVolume};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
 use onecopy_cluster::{ClusterFile, Control, parse_size};
@@ -232,6 +233,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             let volume = control.volume(&name)?;
             if blocks > volume.blocks {
                 shrink::clear_for_growth(&file, &control, &volume)?;
+            } else if blocks < volume.blocks {
+                global.require(Right::Administer, "changing the cluster by discarding blocks")?;
             }
             let resized = resize(&control, &volume, blocks, yes)?;
             ("resized", shrink::finish(&file, &control, resized)?)

@@ -1,5 +1,7 @@
 //! Credentials, what they allow, and what stays private, on real clusters.
 
+mod access_log;
+mod authority;
 mod backlog;
 mod budgets;
 mod claims;
@@ -17,6 +19,7 @@ mod privacy;
 mod raw_node;
 mod revocation;
 mod rights;
+mod roles;
 mod rotation;
 mod timings;
 #[path = "../common/trace.rs"]

@@ -22,10 +22,10 @@ impl Client {
     pub fn volume(&self, name: &str) -> Result<Volume> {
         self.0.hub.check_origin()?;
         if let Some((volume, _)) = name.split_once('@') {
-            self.0.credential.holder().check_volume(volume)?;
+            self.check_volume(volume)?;
             return self.snapshot(name);
         }
-        self.0.credential.holder().check_volume(name)?;
+        self.check_volume(name)?;
         match self.look_up(|volumes| volumes.named(name).cloned())? {
             Some(found) if found.importing => Err(Error::Importing(found.name)),
             Some(found) => Ok(Volume::new(self.clone(), found.id, name)),
@@ -38,8 +38,13 @@ impl Client {
         self.0.hub.check_origin()?;
         let found = self.look_up(|volumes| volumes.by_id.get(&id).cloned())?;
         let found = found.ok_or_else(|| Error::UnknownVolume(format!("with id {id}")))?;
-        self.0.credential.holder().check_volume(&found.name)?;
+        self.check_volume(&found.name)?;
         Ok(Volume::new(self.clone(), id, &found.name))
+    }
+
+    fn check_volume(&self, name: &str) -> Result<()> {
+        let report = || self.0.control.clone().with_timeout(CONFIRM_TIMEOUT).report_refusal(name);
+        Ok(self.0.credential.holder().check_volume(name).inspect_err(|_| report())?)
     }
 
     fn snapshot(&self, name: &str) -> Result<Volume> {

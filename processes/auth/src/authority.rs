@@ -1,6 +1,7 @@
 //! Issues a cluster's credentials.
 
 use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
@@ -18,15 +19,17 @@ use crate::pass::CLAIMS_OID;
 use crate::register::Register;
 use crate::{CredentialError, Holder, Pass, tls};
 
-const KEY_FILE: &str = "authority.key";
+pub(crate) const KEY_FILE: &str = "authority.key";
+/// While the authority changes: the certificates of the old one and of the new.
+pub(crate) const BOTH_FILE: &str = "authorities.crt";
 
 /// The key that signs a cluster's credentials, and the directory that they are written to.
 pub struct Authority {
-    dir: PathBuf,
-    cluster: ClusterId,
-    issuer: CertifiedIssuer<'static, KeyPair>,
+    pub(crate) dir: PathBuf,
+    pub(crate) cluster: ClusterId,
+    pub(crate) issuer: CertifiedIssuer<'static, KeyPair>,
     /// Whose the key is. What root issues with it is that user's too.
-    owner: u32,
+    pub(crate) owner: u32,
 }
 
 impl Authority {
@@ -60,7 +63,15 @@ impl Authority {
 
     /// Opens the authority in `dir`.
     pub fn open(dir: &Path, cluster: ClusterId) -> Result<Self, CredentialError> {
-        let path = dir.join(KEY_FILE);
+        Self::open_key(dir, KEY_FILE, cluster)
+    }
+
+    pub(crate) fn open_key(
+        dir: &Path,
+        key: &str,
+        cluster: ClusterId,
+    ) -> Result<Self, CredentialError> {
+        let path = dir.join(key);
         let (text, owner) = read_private(&path).map_err(|error| match error {
             CredentialError::Missing(path) => CredentialError::NoAuthority(path),
             other => other,
@@ -93,23 +104,37 @@ impl Authority {
     }
 
     /// The register comes first, so no credential exists that cannot be revoked.
-    fn write_credentials(&self, passes: &[Pass]) -> Result<(), CredentialError> {
-        let path = self.dir.join(KEY_FILE);
-        let lock = File::open(&path).and_then(|key| key.lock().map(|()| key));
-        let _lock = lock.map_err(|cause| CredentialError::Unreadable { path, cause })?;
+    pub(crate) fn write_credentials(&self, passes: &[Pass]) -> Result<(), CredentialError> {
+        let _lock = self.lock()?;
+        let trusted = self.trusted()?;
         let signed = Vec::from_iter(passes.iter().map(|pass| self.sign(pass)));
         let mut register = Register::read(&self.dir)?;
         signed.iter().for_each(|(certificate, _)| register.add(certificate));
         register.save(&self.dir, self.owner)?;
         passes.iter().zip(signed).try_for_each(|(pass, (certificate, key))| {
-            let text = certificate + &self.issuer.pem() + &key.serialize_pem();
+            let text = certificate + &trusted + &key.serialize_pem();
             write_private(&self.dir.join(pass.holder.file_name()), &text, Some(self.owner))
+        })
+    }
+
+    pub(crate) fn lock(&self) -> Result<File, CredentialError> {
+        let path = self.dir.join(KEY_FILE);
+        let lock = File::open(&path).and_then(|key| key.lock().map(|()| key));
+        lock.map_err(|cause| CredentialError::Unreadable { path, cause })
+    }
+
+    /// The certificates of the authorities that a credential's file is to trust.
+    pub(crate) fn trusted(&self) -> Result<String, CredentialError> {
+        let path = self.dir.join(BOTH_FILE);
+        fs::read_to_string(&path).or_else(|cause| match cause.kind() {
+            ErrorKind::NotFound => Ok(self.issuer.pem()),
+            _ => Err(CredentialError::Unreadable { path, cause }),
         })
     }
 
     /// A new key, and its certificate as PEM.
     fn sign(&self, pass: &Pass) -> (String, KeyPair) {
-        let is_dialled = matches!(pass.holder, Holder::Server(_) | Holder::Coordinator(_));
+        let is_dialled = pass.holder.is_member();
         let mut params = params(&pass.holder.to_string(), is_dialled.then(|| tls::NAME.to_owned()));
         params.extended_key_usages = vec![ClientAuth];
         params.extended_key_usages.extend(is_dialled.then_some(ServerAuth));
@@ -127,7 +152,7 @@ impl Authority {
     }
 }
 
-fn new_key() -> KeyPair {
+pub(crate) fn new_key() -> KeyPair {
     KeyPair::generate_for(&PKCS_ED25519).expect("the system has random numbers")
 }
 

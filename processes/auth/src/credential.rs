@@ -21,6 +21,7 @@ use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 
 use crate::revocations::{Attested, Revocations};
+use crate::root::Root;
 use crate::tls::Settings;
 use crate::{AuthError, CredentialError, Holder, Pass};
 
@@ -58,6 +59,8 @@ struct Shared {
     cluster: ClusterId,
     encryption: Encryption,
     settings: RwLock<Settings>,
+    /// Every authority that it has ever trusted, as a handshake may outlast its settings.
+    roots: RwLock<Vec<Root>>,
     revoked: RwLock<Revocations>,
     epoch: RwLock<Option<Epoch>>,
     version: AtomicU16,
@@ -70,11 +73,13 @@ impl Credential {
         cluster: ClusterId,
         encryption: Encryption,
     ) -> Result<Self, CredentialError> {
-        let (settings, revoked) = (read_current(path, cluster)?.into(), RwLock::default());
+        let (settings, revoked) = (read_current(path, cluster)?, RwLock::default());
+        let (roots, settings) = (settings.roots.clone().into(), settings.into());
         let (epoch, version) = (RwLock::default(), ClusterVersion::FIRST.0.into());
         // It is read again later, when the process may have changed its directory.
         let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-        Ok(Self(Arc::new(Shared { path, cluster, encryption, settings, revoked, epoch, version })))
+        let shared = Shared { path, cluster, encryption, settings, roots, revoked, epoch, version };
+        Ok(Self(shared.into()))
     }
 
     /// From now on, new connections use whatever credential of the same name the file holds.
@@ -195,14 +200,18 @@ impl Credential {
                 Build { oldest: OLDEST_MEMBER, ..Build::THIS }.agree_with(build)?;
                 self.version()
             }
-            Holder::Admin(_) | Holder::Node(..) => self.version().oldest_client(),
+            _ => self.version().oldest_client(),
         };
         if build.newest < needed { Err(Mismatch::TooOld(build, needed)) } else { Ok(()) }
     }
 
     /// Whether a pass that was shown in a handshake still holds.
     pub fn check(&self, pass: &Pass) -> Result<(), AuthError> {
-        if self.0.revoked.read().covers(pass) {
+        let known = self.0.revoked.read();
+        if pass.root.is_some_and(|it| known.retired.contains(&it)) {
+            return Err(AuthError::Retired(pass.holder.clone()));
+        }
+        if known.covers(pass) {
             return Err(AuthError::Revoked { serial: pass.serial, holder: pass.holder.clone() });
         }
         if pass.has_expired() { Err(AuthError::Expired) } else { Ok(()) }
@@ -223,6 +232,14 @@ impl Credential {
     pub fn proving_server(&self, statement: &[u8], proof: &[u8]) -> Option<Pass> {
         let signer = self.0.settings.read().notary.signer_of(statement, proof);
         signer.filter(|pass| matches!(pass.holder, Holder::Server(_)))
+    }
+
+    /// The authority behind a certificate that a handshake has accepted.
+    pub(crate) fn root_of(&self, certificate: &[u8]) -> Option<Root> {
+        match &self.0.roots.read()[..] {
+            &[only] => Some(only),
+            all => all.iter().copied().rfind(|it| it.has_signed(certificate)),
+        }
     }
 
     pub(crate) fn dialling(&self, remote: IpAddr) -> Arc<ClientConfig> {
@@ -254,8 +271,25 @@ impl Shared {
         if new.pass != old {
             tracing::info!("new connections use credential {}", new.pass.serial);
         }
+        let retired = self.learn_roots(&new.roots);
+        if new.roots != self.settings.read().roots {
+            tracing::info!("the number of authorities that it trusts is now {}", new.roots.len());
+        }
+        let signer_of = |it: &Attestation| {
+            new.notary.signer_of(&Attestation::statement(&it.serials), &it.signature)
+        };
+        self.revoked.write().retire(retired, |it| signer_of(it).is_some());
         *self.settings.write() = new;
         Ok(())
+    }
+
+    /// Returns those that it trusts no longer.
+    fn learn_roots(&self, trusted: &[Root]) -> Vec<Root> {
+        let mut all = self.roots.write();
+        all.retain(|it| !trusted.contains(it));
+        let retired = all.clone();
+        all.extend(trusted);
+        retired
     }
 }
 

@@ -44,6 +44,8 @@ pub enum CredentialError {
     NoAuthority(PathBuf),
     #[error("{0} exists; move it away first, and keep it until the new credentials are in use")]
     Exists(PathBuf),
+    #[error("that step is not due; run `onecopy credential authority {0}` first")]
+    StepNotDue(&'static str),
     #[error("cannot write {path}: {cause}")]
     Write { path: PathBuf, cause: io::Error },
 }
@@ -53,7 +55,7 @@ pub enum CredentialError {
 #[allow(missing_docs, reason = "the messages describe the variants")]
 pub enum AuthError {
     #[error(
-        "the two sides have credentials of different clusters; \
+        "the two sides have credentials of different clusters or authorities; \
          use that cluster's file and credentials, or correct the address"
     )]
     Foreign,
@@ -68,6 +70,8 @@ pub enum AuthError {
         "credential {serial} of {holder} is revoked; replace it with `onecopy credential issue`"
     )]
     Revoked { serial: Serial, holder: Holder },
+    #[error("the credential of {0} is from a retired authority; copy its new file over it")]
+    Retired(Holder),
     #[error("{actual} answers at the address of {wanted}; check the cluster file")]
     WrongPeer { wanted: Holder, actual: Holder },
     #[error("the credential of {holder} does not allow {what}")]

@@ -16,7 +16,10 @@ mod provider;
 #[cfg(feature = "authority")]
 mod register;
 mod revocations;
+mod root;
 mod stream;
+#[cfg(feature = "authority")]
+mod succession;
 mod tls;
 mod token;
 
@@ -25,6 +28,8 @@ pub use authority::Authority;
 pub use channel::{Channel, MAX_RECORD};
 pub use credential::{Credential, Encryption};
 pub use error::{AuthError, CredentialError};
-pub use pass::{Access, Holder, Pass};
+pub use pass::{Access, Holder, Pass, Right};
 pub use stream::Stream;
+#[cfg(feature = "authority")]
+pub use succession::{Files, Succession};
 pub use token::TokenDigest;

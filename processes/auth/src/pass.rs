@@ -14,6 +14,7 @@ use x509_parser::nom::Parser;
 use x509_parser::oid_registry::Oid;
 
 use crate::AuthError;
+use crate::root::Root;
 
 /// The certificate extension that holds the claims. The arc 2.25 needs no registration.
 pub(crate) const CLAIMS_OID: &[u64] = &[2, 25, 0x6f6e_6563_6f70_7931];
@@ -36,6 +37,21 @@ pub enum Holder {
     Admin(String),
     /// The database nodes of this name.
     Node(String, Access),
+    /// The operator of this name, who runs the cluster and reads no block. Since version 7.
+    Operator(String),
+    /// The watcher of this name, who changes nothing and reads no block. Since version 7.
+    Watcher(String),
+}
+
+/// What a person or a tool may do. Each includes those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    /// To see states and counts.
+    Watch,
+    /// To change the cluster and its volumes, in ways that show no block to anybody.
+    Operate,
+    /// Also to read and write blocks, and to decide who else may.
+    Administer,
 }
 
 /// What a database node may do.
@@ -71,6 +87,40 @@ impl Holder {
             Self::Admin(_) if *self == Self::first_admin() => "admin.pem".into(),
             Self::Admin(name) => format!("admin-{name}.pem"),
             Self::Node(name, _) => format!("node-{name}.pem"),
+            Self::Operator(name) => format!("operator-{name}.pem"),
+            Self::Watcher(name) => format!("watcher-{name}.pem"),
+        }
+    }
+
+    /// Its kind in one word, and its name or its id.
+    pub fn role_and_name(&self) -> (&'static str, String) {
+        match self {
+            Self::Server(id) => ("server", id.to_string()),
+            Self::Coordinator(id) => ("coordinator", id.to_string()),
+            Self::Admin(name) => ("admin", name.clone()),
+            Self::Node(name, _) => ("node", name.clone()),
+            Self::Operator(name) => ("operator", name.clone()),
+            Self::Watcher(name) => ("watcher", name.clone()),
+        }
+    }
+
+    /// Whether it is a server or a coordinator.
+    pub fn is_member(&self) -> bool {
+        matches!(self, Self::Server(_) | Self::Coordinator(_))
+    }
+
+    /// Whether it must be kept from holding others up.
+    pub fn is_limited(&self) -> bool {
+        matches!(self, Self::Node(..) | Self::Watcher(_))
+    }
+
+    /// The most that it may do as a tool.
+    pub fn right(&self) -> Option<Right> {
+        match self {
+            Self::Admin(_) => Some(Right::Administer),
+            Self::Operator(_) => Some(Right::Operate),
+            Self::Watcher(_) => Some(Right::Watch),
+            Self::Server(_) | Self::Coordinator(_) | Self::Node(..) => None,
         }
     }
 
@@ -79,7 +129,7 @@ impl Holder {
         match *self {
             Self::Server(id) => Party::Server(id),
             Self::Coordinator(id) => Party::Coordinator(id),
-            Self::Admin(_) | Self::Node(..) => Party::Client(self.to_string(), host.to_canonical()),
+            _ => Party::Client(self.to_string(), host.to_canonical()),
         }
     }
 
@@ -88,22 +138,31 @@ impl Holder {
         matches!(self, Self::Node(_, access) if access.read_only)
     }
 
-    /// Fails if it is a database node that may not use the volume of this name.
+    /// Fails unless it may read the volume of this name.
     pub fn check_volume(&self, name: &str) -> Result<(), AuthError> {
         match self {
-            Self::Node(_, access) if !access.volumes.contains(name) => {
+            Self::Admin(_) => Ok(()),
+            Self::Node(_, access) if access.volumes.contains(name) => Ok(()),
+            _ => {
                 Err(self.may_not(format!("using volume {name:?}; see `onecopy credential issue`")))
             }
-            _ => Ok(()),
         }
     }
 
-    /// Fails unless it may ask servers what they hold.
+    /// Fails unless it may ask servers how they are.
     pub fn check_inspector(&self) -> Result<(), AuthError> {
-        match self {
-            Self::Admin(_) => Ok(()),
-            _ => Err(self.may_not("inspecting servers; use an administrator's")),
-        }
+        self.check_right(Right::Watch, "inspecting servers")
+    }
+
+    /// Fails unless it has the right that `what` needs.
+    pub fn check_right(&self, needed: Right, what: impl fmt::Display) -> Result<(), AuthError> {
+        let others = match needed {
+            _ if self.right() >= Some(needed) => return Ok(()),
+            Right::Watch => ", an operator's or a watcher's",
+            Right::Operate => " or an operator's",
+            Right::Administer => "",
+        };
+        Err(self.may_not(format!("{what}; use an administrator's{others}")))
     }
 
     /// The error for something that its credential does not allow.
@@ -129,6 +188,8 @@ impl fmt::Display for Holder {
             Self::Coordinator(id) => write!(f, "coordinator {id}"),
             Self::Admin(name) => write!(f, "administrator {name:?}"),
             Self::Node(name, _) => write!(f, "database node {name:?}"),
+            Self::Operator(name) => write!(f, "operator {name:?}"),
+            Self::Watcher(name) => write!(f, "watcher {name:?}"),
         }
     }
 }
@@ -144,13 +205,22 @@ pub struct Pass {
     pub holder: Holder,
     /// When it ends, in Unix seconds.
     expires: Option<u64>,
+    /// Who signed it, if it was shown in a handshake.
+    #[serde(skip)]
+    pub(crate) root: Option<Root>,
 }
 
 impl Pass {
     #[cfg(feature = "authority")]
     pub(crate) fn new(cluster: ClusterId, holder: Holder, valid_for: Option<Duration>) -> Self {
         let expires = valid_for.map(|life| now().saturating_add(life).as_secs());
-        Self { cluster, serial: Serial(onecopy_os::random::number()), holder, expires }
+        Self { cluster, serial: Serial(onecopy_os::random::number()), holder, expires, root: None }
+    }
+
+    /// The same rights until the same time, under a new serial.
+    #[cfg(feature = "authority")]
+    pub(crate) fn renewed(&self) -> Self {
+        Self { expires: self.expires, ..Self::new(self.cluster, self.holder.clone(), None) }
     }
 
     /// Reads a certificate, without checking who signed it.

@@ -9,11 +9,12 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 
 use crate::credential::write_private;
+use crate::root::Root;
 use crate::{CredentialError, Pass};
 
 const FILE: &str = "issued.crt";
 const BEGIN: &str = "-----BEGIN CERTIFICATE-----";
-const END: &str = "-----END CERTIFICATE-----";
+pub const END: &str = "-----END CERTIFICATE-----";
 
 /// The register, with any credentials in its directory that it lacks. Version 0.2.0 did not sync
 /// it, so a power cut could tear or lose an entry.
@@ -48,6 +49,12 @@ impl Register {
         certificates(&self.text).map(|(pass, _)| pass)
     }
 
+    /// Forgets what any other authority has issued.
+    pub fn keep_only(&mut self, root: Root) {
+        let all = certificates(&self.text).map(|(_, certificate)| certificate);
+        self.text = all.filter(|it| is_signed_by(root, it)).collect();
+    }
+
     pub fn add(&mut self, certificate: &str) {
         if !(self.text.is_empty() || self.text.ends_with('\n')) {
             self.text.push('\n');
@@ -60,8 +67,13 @@ impl Register {
     }
 }
 
+/// Whether that authority has issued the first certificate in `pem`.
+pub fn is_signed_by(root: Root, pem: &str) -> bool {
+    CertificateDer::from_pem_slice(pem.as_bytes()).is_ok_and(|it| root.has_signed(&it))
+}
+
 /// Each is parsed on its own, so that a torn one does not hide the next.
-fn certificates(text: &str) -> impl Iterator<Item = (Pass, String)> {
+pub fn certificates(text: &str) -> impl Iterator<Item = (Pass, String)> {
     text.split(BEGIN).skip(1).filter_map(|rest| {
         let certificate = format!("{BEGIN}{}{END}\n", rest.split_once(END)?.0);
         let der = CertificateDer::from_pem_slice(certificate.as_bytes()).ok()?;

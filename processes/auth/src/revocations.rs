@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use onecopy_wire::proof::Attestation;
 use onecopy_wire::{Serial, ServerId};
 
+use crate::root::Root;
 use crate::{Holder, Pass};
 
 /// A leader speaks every second, and tells of a revocation before anything else.
@@ -24,6 +25,8 @@ pub(crate) type Attested = (BTreeSet<Serial>, Attestation);
 #[derive(Default)]
 pub(crate) struct Revocations {
     pub certain: BTreeSet<Serial>,
+    /// The authorities that its credential's file has stopped trusting.
+    pub retired: Vec<Root>,
     /// By the credential that said so, its server and what it called revoked.
     hearsay: BTreeMap<Serial, (ServerId, BTreeSet<Serial>)>,
     pub leader_heard: Option<Instant>,
@@ -49,6 +52,14 @@ impl Revocations {
         let (_, kept) = entry.or_insert((signer, Attestation::default()));
         if signed.serials.len() >= kept.serials.len() && signed != *kept {
             (*kept, self.kept) = (signed, self.kept + 1);
+        }
+    }
+
+    /// Nobody would believe what was signed under those, so it must not hide a later signature.
+    pub fn retire(&mut self, roots: Vec<Root>, still_counts: impl Fn(&Attestation) -> bool) {
+        if std::mem::replace(&mut self.retired, roots) != self.retired {
+            self.attestations.retain(|_, (_, signed)| still_counts(signed));
+            self.kept += 1;
         }
     }
 

@@ -13,6 +13,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig, SignatureScheme};
 use crate::Pass;
 use crate::proof::Notary;
 use crate::provider::provider;
+use crate::root::Root;
 
 /// The host name in the certificate of every server and coordinator. Addresses change, so a
 /// dialler goes by the holder instead.
@@ -26,6 +27,8 @@ pub const URGENT: &[u8] = b"onecopy-urgent";
 /// Each pair is indexed by whether the connection may go on in the clear.
 pub struct Settings {
     pub pass: Pass,
+    /// The authorities that it trusts: two while the cluster changes over.
+    pub roots: Vec<Root>,
     pub notary: Notary,
     pub dialling: [Arc<ClientConfig>; 2],
     pub accepting: [Arc<ServerConfig>; 2],
@@ -37,6 +40,7 @@ impl Settings {
         let mut chain = CertificateDer::pem_slice_iter(pem).collect::<Result<Vec<_>, _>>()?;
         let pass = chain.first().and_then(|own| Pass::of(own)).ok_or("it names no holder")?;
         let key = PrivateKeyDer::from_pem_slice(pem).map_err(|_| "it holds no key")?;
+        let keys = chain[1..].iter().filter_map(|it| Root::of(it)).collect();
         let mut roots = RootCertStore::empty();
         chain.drain(1..).try_for_each(|authority| roots.add(authority))?;
         let roots = Arc::new(roots);
@@ -72,6 +76,6 @@ impl Settings {
             config.alpn_protocols = offer;
             Arc::new(config)
         });
-        Ok(Self { pass, notary, dialling, accepting })
+        Ok(Self { pass, roots: keys, notary, dialling, accepting })
     }
 }

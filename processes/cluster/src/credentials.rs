@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::{env, fs, io};
 
 #[cfg(feature = "authority")]
-use onecopy_auth::Authority;
+use onecopy_auth::{Authority, Succession};
 use onecopy_auth::{Credential, CredentialError, Holder, TokenDigest};
 
 use onecopy_os::durable;
@@ -51,6 +51,12 @@ impl ClusterFile {
         Authority::open(&self.credentials, self.id)
     }
 
+    /// The change of that authority.
+    #[cfg(feature = "authority")]
+    pub fn succession(&self) -> Result<Succession, CredentialError> {
+        self.authority().map(Succession)
+    }
+
     /// The credential of a server or a coordinator.
     pub fn credential_of(&self, role: Role) -> Result<Credential, CredentialError> {
         let wanted = Holder::from(role);
@@ -78,7 +84,7 @@ impl ClusterFile {
         let credential = self.load_credential(&path)?;
         credential.note_revoked(&self.listed_revocations());
         match credential.holder() {
-            Holder::Admin(_) | Holder::Node(..) => Ok(credential),
+            holder if !holder.is_member() => Ok(credential),
             found => {
                 let wanted = "an administrator or a database node".into();
                 Err(CredentialError::OtherHolder { path, found, wanted })

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::connection::{self, Failure};
 use crate::control::wrong_answer;
-use crate::messages::{Answer, Call};
+use crate::messages::{Answer, Call, Expiry};
 use crate::{Address, Control, CoordinatorEntry};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -64,6 +64,9 @@ pub struct CoordinatorStatus {
     pub outlook: Outlook,
     /// The servers without whose word some shards get no lease.
     pub awaited: Since<6, Vec<ServerId>>,
+    /// The credentials in use that expire, the earliest first.
+    #[serde(skip)]
+    pub expiring: Since<7, Vec<Expiry>>,
     /// It answered, but will not talk to this caller.
     #[serde(skip)]
     pub refuses: bool,
@@ -168,6 +171,7 @@ impl Control {
         });
         let refuses = answer.as_ref().is_err_and(Failure::needs_operator);
         let (mut others, mut findings, mut outlook, mut awaited) = Default::default();
+        let mut expiring = Since::default();
         let (pid, state, problem, refused_by) = match answer {
             Ok((
                 Answer::Status {
@@ -179,10 +183,12 @@ impl Control {
                     findings: found,
                     outlook: room,
                     awaited: listed,
+                    expiring: ends,
                 },
                 _,
             )) => {
                 (others, findings, outlook, awaited) = (lags, found, room, listed);
+                expiring = ends;
                 (Some(pid), state, problem, refusers)
             }
             Ok(_) => unreachable(wrong_answer().to_string()),
@@ -201,6 +207,7 @@ impl Control {
             findings,
             outlook,
             awaited,
+            expiring,
             refuses,
         };
         (status, others)

@@ -1,21 +1,22 @@
 //! Answers operators' and nodes' calls.
 
 use futures_util::FutureExt;
-use onecopy_auth::{AuthError, Holder};
-use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST, Purpose};
+use onecopy_auth::Holder;
+use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
 use onecopy_map_rules::space::Outlook;
-use onecopy_map_rules::{Action, Order, Refusal};
+use onecopy_map_rules::{Action, Refusal};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::version::{ClusterVersion, Since};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use crate::commands::{self, Admitted};
 use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed, unless_displaced};
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::permits::Permit;
-use crate::{builds, bundles, deciding, floors, rights, signs_of_life, succession, tunnels};
+use crate::{builds, bundles, deciding, floors, signs_of_life, succession, tunnels};
 
 const OWN_CONNECTION: &str = "it needs its own connection";
 
@@ -27,7 +28,8 @@ pub async fn serve(
 ) -> Result<(), Ended> {
     loop {
         let call = timeout(PEER_TIMEOUT, framed.receive(MAX_REQUEST)).await??;
-        check(&framed.peer().holder, &call)?;
+        let admitted =
+            commands::admit(framed, &call).map_err(|it| Ended::Rejected(it.to_string()))?;
         if let Call::Tunnel(leader) = call {
             let (_socket, permit) = another_place(&framed.peer().holder)?;
             return unless_displaced(Some(&permit), tunnels::serve(node, framed, leader)).await?;
@@ -35,7 +37,7 @@ pub async fn serve(
         if let Call::Gather = call {
             return bundles::serve(node, framed).await;
         }
-        let answer = answer(node, call).await.unwrap_or_else(|reason| {
+        let answer = carry_out(node, call, admitted).await.unwrap_or_else(|reason| {
             tunnels::offer(node, framed).map_or(Answer::TryAgain(reason), Answer::Follows)
         });
         framed.reply(answer).await?;
@@ -44,28 +46,37 @@ pub async fn serve(
 
 /// Answers a call that came on a link. One that is forbidden must not end the link, so its caller
 /// learns why on a connection of its own.
-pub fn answer_on_link(node: &Node, holder: Holder, call: Call) -> impl Future<Output = Answer> {
+pub fn answer_on_link<'a>(
+    node: &'a Node,
+    framed: &Framed,
+    call: Call,
+) -> impl Future<Output = Answer> + use<'a> {
     // Checked at once, so that a forbidden call takes no memory while it waits for its turn.
-    let allowed = match (check(&holder, &call), call) {
-        (Err(refusal), _) => Err(refusal.to_string()),
+    let allowed = match commands::admit(framed, &call) {
+        Err(refusal) => Err(refusal.to_string()),
         // It must not stop half-way when the link ends.
-        (_, Call::ChangeVoters(_)) => Err(OWN_CONNECTION.into()),
-        (_, call) => Ok(call),
+        Ok(admitted) if matches!(call, Call::ChangeVoters(_)) => {
+            admitted.pass_over();
+            Err(OWN_CONNECTION.into())
+        }
+        Ok(admitted) => Ok((call, admitted)),
     };
-    let answered = async move { answer(node, allowed?).await };
+    let answered = async move {
+        let (call, admitted) = allowed?;
+        carry_out(node, call, admitted).await
+    };
     answered.map(|it| it.unwrap_or_else(Answer::TryAgain))
 }
 
-fn check(holder: &Holder, call: &Call) -> Result<(), AuthError> {
-    match call {
-        Call::Execute(Order { action, .. }) | Call::Basis(action) => {
-            rights::check_action(holder, action)
-        }
-        Call::ChangeVoters(_) | Call::Refuse(_) => rights::check_admin(holder),
-        Call::Builds => holder.check_inspector(),
-        Call::Gather => rights::check_purpose(holder, Purpose::Notes),
-        _ => Ok(()),
+async fn carry_out(node: &Node, call: Call, admitted: Admitted) -> Result<Answer, String> {
+    // A tool tries every coordinator, and only the leader's line says anything.
+    if matches!(call, Call::Execute(_)) && node.reign.borrow().is_none() {
+        admitted.pass_over();
+        return Err(node.why_not_leading());
     }
+    let answer = answer(node, call).await;
+    admitted.end(&answer);
+    answer
 }
 
 pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
@@ -93,6 +104,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
                 problem,
                 refusers: node.refusers.list(),
                 awaited: Since(awaited),
+                expiring: Since(node.expiries.list(&node.credential)),
                 findings,
                 outlook,
                 lags: node.lags().unwrap_or_default(),
@@ -111,7 +123,7 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             ask_witnesses(node).await?;
             Ok(Answer::Map(floors::raised_map(node, &node.machine.ledger.borrow())))
         }
-        Call::Volumes => {
+        Call::Volumes | Call::Open(_) => {
             read(node, |ledger| Answer::Volumes(ledger.state.map().volumes.clone())).await
         }
         Call::Basis(action) => {

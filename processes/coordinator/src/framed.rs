@@ -7,6 +7,7 @@ use std::pin::Pin;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
+use onecopy_access_log::{Caller, Deed, Event, record};
 use onecopy_auth::{AuthError, Channel, Credential, Holder, Pass};
 use onecopy_cluster::messages::Reply;
 use onecopy_net::{Connection, FRAME_PATIENCE, Framer, NetError, socket};
@@ -40,6 +41,9 @@ pub enum Ended {
     /// One side will not talk to the other, for a reason that a person should read.
     #[error("{0}")]
     Rejected(String),
+    /// The same over a credential, which the access log has yet to hear of.
+    #[error(transparent)]
+    Refused(#[from] AuthError),
 }
 
 impl From<FrameError> for Ended {
@@ -50,18 +54,15 @@ impl From<FrameError> for Ended {
 
 impl From<NetError> for Ended {
     fn from(error: NetError) -> Self {
-        Self::Rejected(error.to_string())
+        match error {
+            NetError::Auth(error) => Self::Refused(error),
+            other => Self::Rejected(other.to_string()),
+        }
     }
 }
 
 impl From<Mismatch> for Ended {
     fn from(error: Mismatch) -> Self {
-        Self::Rejected(error.to_string())
-    }
-}
-
-impl From<AuthError> for Ended {
-    fn from(error: AuthError) -> Self {
         Self::Rejected(error.to_string())
     }
 }
@@ -152,6 +153,11 @@ impl Framed {
     pub fn caller(&self) -> io::Result<(Party, Build)> {
         let party = self.peer().holder.party(self.stream.peer_addr()?.ip());
         Ok((party, self.framer.build().expect("the welcome comes first")))
+    }
+
+    /// The other end, for the access log.
+    pub fn logged_caller(&self) -> Caller {
+        Caller::new(self.framer.channel().peer(), self.stream.peer_addr().ok())
     }
 
     /// Takes it off this runtime. The future puts it on the one that polls it.
@@ -254,7 +260,15 @@ impl Framed {
 
     /// Closes it. If we rejected the other side, it is first told why.
     pub async fn finish(mut self, result: Result<(), Ended>) {
-        let Err(Ended::Rejected(reason)) = result else { return };
+        let reason = match result {
+            Err(Ended::Rejected(reason)) => reason,
+            Err(Ended::Refused(error)) => {
+                let reason = error.to_string();
+                record(Event::Refusal, self.logged_caller(), Deed::new("connect"), &reason);
+                reason
+            }
+            _ => return,
+        };
         tracing::debug!("rejected {:?}: {reason}", self.stream.peer_addr());
         let explain = async {
             let wire = self.framer.encode(Reply::<()>::Rejected(reason));

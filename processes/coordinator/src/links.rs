@@ -100,6 +100,7 @@ impl Heartbeats {
 
 pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let _listing = node.linked.list(framed.caller()?);
+    let _use = node.expiries.note_use(framed.peer(), framed.caller()?.0);
     let is_server = matches!(framed.peer().holder, Holder::Server(_));
     let longest = if is_server { MAX_SERVER_REQUEST } else { MAX_REQUEST };
     let mut link = Link {
@@ -173,8 +174,7 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
                         link.send(ToLink::Answer(number, busy)).await?;
                     }
                     FromLink::Call(number, call) => {
-                        let holder = link.framed.peer().holder.clone();
-                        let answer = calls::answer_on_link(node, holder, call);
+                        let answer = calls::answer_on_link(node, link.framed, call);
                         calls.push(answer.map(move |it| ToLink::Answer(number, it)));
                     }
                     FromLink::AskLease(seen, note) => link.give_lease(seen, note).await?,

@@ -34,7 +34,7 @@ pub struct Runtimes {
     pub peers: Handle,
     /// For servers and administrators.
     pub callers: Handle,
-    /// For database nodes' credentials, so that nothing they send holds up a lease or a command.
+    /// For limited credentials, so that nothing they send holds up a lease or a command.
     pub nodes: Handle,
 }
 
@@ -88,7 +88,7 @@ impl Door {
         };
         let runtime = match (purpose, &framed.peer().holder) {
             (Purpose::Peer, _) => self.runtimes.peers,
-            (_, Holder::Node(..)) => self.runtimes.nodes,
+            (_, holder) if holder.is_limited() => self.runtimes.nodes,
             _ => self.runtimes.callers,
         };
         let (node, note_lanes, framed) = (self.node, self.note_lanes, framed.handed_over());

@@ -27,6 +27,7 @@ use crate::command::{Command, Stamped};
 use crate::consensus::{self, LEADER_SILENCE, PEER_TIMEOUT, Raft, Types};
 use crate::deciding::Proposals;
 use crate::echoes::{self, Echoes};
+use crate::expiries::Expiries;
 use crate::image::Image;
 use crate::ledger::Applied;
 use crate::lineage::Lineage;
@@ -72,6 +73,7 @@ pub struct Node {
     pub shutdown_images: ShutdownImages,
     pub refusers: Refusers,
     pub linked: Linked,
+    pub expiries: Expiries,
     /// The last that any link was sent, for all of them to share.
     pub lists: Mutex<Lists>,
     pub heartbeats: Heartbeats,
@@ -135,6 +137,7 @@ impl Node {
             shutdown_images: ShutdownImages::default(),
             refusers: Refusers::default(),
             linked: Linked::default(),
+            expiries: Expiries::default(),
             lists: Mutex::default(),
             heartbeats: Heartbeats::default(),
             judge: Mutex::default(),

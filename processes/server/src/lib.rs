@@ -35,6 +35,7 @@ mod running_copy;
 mod start;
 mod threads;
 mod throttled_log;
+mod visits;
 
 use std::io;
 use std::os::fd::AsFd;

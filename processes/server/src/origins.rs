@@ -18,6 +18,10 @@ impl Origins {
         }
     }
 
+    pub fn of(&self, link: LinkId) -> Option<SocketAddr> {
+        self.0.get(&link).copied()
+    }
+
     /// " at" and the address, or nothing.
     pub fn at(&self, link: LinkId) -> String {
         self.0.get(&link).map(|it| format!(" at {it}")).unwrap_or_default()

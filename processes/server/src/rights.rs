@@ -1,17 +1,19 @@
-//! Holds a database node to what its credential allows, before the state machine hears from it.
+//! Holds a tool or a database node to what its credential allows, before the state machine hears
+//! from it.
 //!
 //! A checksum catches accidents, but anyone can make other bytes fit one. So a node's bytes are
 //! taken only for a volume that it could write anyway, and otherwise the block is reloaded.
 
-use onecopy_auth::{Access, Credential, Holder};
+use onecopy_access_log::Deed;
+use onecopy_auth::{Access, Credential, Holder, Right};
 use onecopy_net::{LinkId, Links};
 use onecopy_server_rules::disk::Disk;
 use onecopy_server_rules::{ConnId, Server, Signer};
 use onecopy_wire::credit::Direction;
-use onecopy_wire::inspect::Query;
+use onecopy_wire::inspect::{AsideQuery, Query};
 use onecopy_wire::proof::Proof;
 use onecopy_wire::session::{Action, Failure, Reply, ToNode, ToServer};
-use onecopy_wire::{LogicalTime, VolumeId};
+use onecopy_wire::{BlockAddr, LogicalTime, VolumeId};
 
 use crate::network::Remote;
 
@@ -24,7 +26,57 @@ pub enum Decision {
     /// The machine gets it, perhaps with less in it.
     Pass,
     Ignore,
-    Answer(ToNode<'static>),
+    /// It is logged as this action on this volume, and perhaps answered.
+    Refuse(&'static str, VolumeId, Option<ToNode<'static>>),
+}
+
+/// What a tool's query needs, and its line in the access log unless it is a mere question.
+#[deny(clippy::wildcard_enum_match_arm, reason = "a new query needs a right and a line")]
+pub fn demand(query: &Query) -> (Right, Option<Deed>) {
+    let of_block = |action, addr: &BlockAddr| {
+        let detail = format!("block {} of the volume with id {}", addr.block(), addr.volume());
+        (Right::Administer, Some(Deed::new(action).with(detail)))
+    };
+    match query {
+        Query::Status
+        | Query::Waits(_)
+        | Query::Damaged { .. }
+        | Query::LastHeard { .. }
+        | Query::Tunnel(_) => (Right::Watch, None),
+        Query::Ram(_)
+        | Query::Frames(..)
+        | Query::Directory(_)
+        | Query::Versions(_)
+        | Query::Digests(_)
+        | Query::PastEnd { .. }
+        | Query::Stored { .. }
+        | Query::Changed { .. }
+        | Query::Replaced(..) => (Right::Operate, None),
+        Query::ClearSuspect => (Right::Operate, Some(Deed::new("clear-suspect"))),
+        Query::Cut(ids, _) => {
+            let ids = Vec::from_iter(ids.iter().map(|it| it.0));
+            (Right::Operate, Some(Deed::new("cut-snapshots").with(format_args!("ids {ids:?}"))))
+        }
+        Query::Fold(it) => {
+            let detail = format!("id {}", it.snapshot);
+            (Right::Operate, Some(Deed::new("fold-snapshot").with(detail)))
+        }
+        Query::Revoke(serial, _) => (Right::Administer, Some(Deed::new("refuse").with(serial))),
+        // A checksum confirms a guess at a block's contents.
+        Query::Checksums(..) | Query::Aside(AsideQuery::List(..)) => {
+            (Right::Administer, Some(Deed::new("read-checksums")))
+        }
+        Query::Kept(_, addr, _) | Query::Aside(AsideQuery::Read(_, addr, _)) => {
+            of_block("read-kept-bytes", addr)
+        }
+        Query::Aside(AsideQuery::Keep(_, addr, _)) => of_block("set-aside", addr),
+        Query::Aside(AsideQuery::Free(_, addr)) => of_block("free-set-aside", addr),
+    }
+}
+
+/// Whether a database node may pass the query to a lane, which then asks [`may_ask`].
+pub fn is_listing(query: &Query) -> bool {
+    matches!(query, Query::Stored { .. } | Query::Changed { .. })
 }
 
 /// What the other end of a link is held to, if it has a database node's credential.
@@ -56,16 +108,17 @@ pub fn screen(
     let is_foreign = |id| name(id).is_some_and(|name| !access.volumes.contains(name));
     match message {
         ToServer::Request(request) => {
-            let failure = match request.action {
-                _ if is_foreign(request.addr.volume()) => Failure::Forbidden,
+            let (action, failure) = match request.action {
+                _ if is_foreign(request.addr.volume()) => ("open", Failure::Forbidden),
                 Action::Write(_) | Action::Claim | Action::Turn { .. } if access.read_only => {
-                    Failure::ReadOnly
+                    ("write", Failure::ReadOnly)
                 }
                 _ => return Decision::Pass,
             };
             let (id, addr, reply) = (request.id, request.addr, Reply::Failed(failure));
             let time = LogicalTime::default();
-            return Decision::Answer(ToNode::Reply { id, addr, time, grant: None, reply });
+            let answer = ToNode::Reply { id, addr, time, grant: None, reply };
+            return Decision::Refuse(action, addr.volume(), Some(answer));
         }
         ToServer::Notice(notice) => {
             notice.bytes = notice.bytes.filter(|_| may_write(notice.addr.volume()))
@@ -76,7 +129,9 @@ pub fn screen(
         ToServer::Demand(flow, _) if flow.direction == Direction::Out && access.read_only => {
             return Decision::Ignore;
         }
-        ToServer::Attend(attend) if !may_write(attend.volume) => return Decision::Ignore,
+        ToServer::Attend(attend) if !may_write(attend.volume) => {
+            return Decision::Refuse("attach", attend.volume, None);
+        }
         // A reader must not be able to depose a server.
         ToServer::NoWay(_) if access.read_only => return Decision::Ignore,
         // Nor to keep a dead one from being given up.

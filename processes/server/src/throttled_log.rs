@@ -5,10 +5,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use onecopy_access_log::{Caller, Deed, Event, record};
 use onecopy_net::{LinkId, Links, NetError};
 use onecopy_os::clock;
 
 use crate::network::Remote;
+use crate::origins::Origins;
 
 /// A caller that is turned down dials again, so the log tells of one only this often.
 const GAP: Duration = Duration::from_secs(1);
@@ -38,8 +40,13 @@ impl Complaints {
     }
 
     /// Logs a link's end, unless it was an ordinary one.
-    pub fn note_end(&self, remote: Remote, origin: impl Display, error: &NetError) {
+    pub fn note_end(&self, remote: Remote, (origins, link): (&Origins, LinkId), error: &NetError) {
+        if let NetError::Auth(refusal) = error {
+            let caller = Caller::refused_for(refusal, origins.of(link));
+            record(Event::Refusal, caller, Deed::new("connect"), &refusal.to_string());
+        }
         if error.is_mismatch() || error.is_stall() {
+            let origin = origins.at(link);
             self.log(format_args!("the connection with {remote}{origin} ended: {error}"));
         }
     }

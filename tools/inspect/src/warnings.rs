@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use crate::census::Census;
 use crate::words::{count, name_some, printable};
-use crate::{ServerState, Status, damage, fileless, placement, sickness, space};
+use crate::{ServerState, Status, damage, expiry, fileless, placement, sickness, space};
 
 /// Something that needs attention. Processes with the same trouble share one warning.
 #[derive(Clone, Debug, Serialize)]
@@ -143,6 +143,7 @@ pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
     all.extend(unreached(status).or_else(|| relayed(census)));
     all.extend(refused_map(status));
     all.extend(copied(status));
+    all.extend(expiry::warning(status));
     all.extend(placement::warnings(status));
     all.extend(damage::errors_warning(status));
     all.extend(moving(status));

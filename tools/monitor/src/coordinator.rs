@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use onecopy_cluster::messages::Expiry;
 use onecopy_cluster::{ClusterFile, Control, CoordinatorEntry, CoordinatorState, Role};
+use onecopy_inspect::expires_soon;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 
@@ -35,6 +37,7 @@ fn ask(itself: &Control, entry: &CoordinatorEntry, metrics: &mut Metrics) -> Hea
         "Whether it leads a majority of the coordinators",
         status.leader.into(),
     );
+    add_expiries(metrics, &status.expiring.0);
     let map = status.leader.then(|| itself.map().ok()).flatten();
     let row = |id: ServerId, cause: &str, level| {
         (vec![("server", id.0.to_string()), ("cause", cause.into())], Figure::Gauge(level))
@@ -57,6 +60,18 @@ fn ask(itself: &Control, entry: &CoordinatorEntry, metrics: &mut Metrics) -> Hea
         CoordinatorState::Recovering => Health::Unready("it is catching up".into()),
         CoordinatorState::Unreachable => Health::Stuck,
     }
+}
+
+fn add_expiries(metrics: &mut Metrics, all: &[Expiry]) {
+    let soon = all.iter().filter(|it| expires_soon(it)).count() as u64;
+    metrics.gauge("expiring_credentials", "Those in use that end within a week, or have", soon);
+    let rows = all.iter().map(|Expiry { at, serial, user }| {
+        // Nothing escapes a label's value.
+        let user = user.to_string().replace(['"', '\\'], "");
+        (vec![("serial", serial.to_string()), ("user", user)], Figure::Gauge(*at))
+    });
+    let help = "When a credential that is in use ends, in Unix time";
+    metrics.add_labelled("credential_expiry_timestamp_seconds", help, rows.collect());
 }
 
 fn add_map(metrics: &mut Metrics, map: &ClusterMap) {

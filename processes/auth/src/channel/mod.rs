@@ -198,7 +198,9 @@ impl Channel {
 
     fn identify(&self, tls: &CommonState, wanted: Option<Holder>) -> Result<Pass, AuthError> {
         let certificate = tls.peer_certificates().and_then(<[_]>::first);
-        let pass = certificate.and_then(|it| Pass::of(it)).ok_or(AuthError::Anonymous)?;
+        let mut pass = certificate.and_then(|it| Pass::of(it)).ok_or(AuthError::Anonymous)?;
+        let root = certificate.and_then(|it| self.credential.root_of(it));
+        pass.root = Some(root.ok_or(AuthError::Foreign)?);
         if let Some(wanted) = wanted {
             if pass.holder != wanted {
                 return Err(AuthError::WrongPeer { wanted, actual: pass.holder });

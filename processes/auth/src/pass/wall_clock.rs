@@ -25,7 +25,7 @@ fn a_wrong_date_misjudges_a_credential_only_until_it_is_set_right() {
         SECONDS_AHEAD.set(ahead);
         let expires = now().as_secs().checked_add_signed(-ahead / 2);
         let holder = Holder::Coordinator(0);
-        let pass = Pass { cluster: ClusterId(1), serial: Serial(1), holder, expires };
+        let pass = Pass { cluster: ClusterId(1), serial: Serial(1), holder, expires, root: None };
         assert_ne!(pass.has_expired(), has_expired);
         SECONDS_AHEAD.set(0);
         assert_eq!(pass.has_expired(), has_expired);

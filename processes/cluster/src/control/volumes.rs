@@ -161,6 +161,13 @@ impl Control {
         }
     }
 
+    /// Has the coordinators log that the credential does not allow using this volume, if they can.
+    pub fn report_refusal(&self, volume: &str) {
+        if self.map().is_ok_and(|map| map.version >= ClusterVersion(7)) {
+            _ = self.racers.call(Call::Open(volume.into()), self.deadline());
+        }
+    }
+
     /// See [`VolumeEdit::ForgetClients`].
     pub fn forget_clients(&self, volume: Volume) -> Result<Volume, ControlError> {
         match self.remembers_clients()? {

@@ -81,12 +81,12 @@ fn a_gatherer_can_neither_write_a_members_note_nor_change_or_repeat_one() {
     let mut members = scene.open(&scene.primary());
     let mut changed = scene.note(&mut members, 8);
     changed.bytes[20] ^= 1;
-    assert_eq!(scene.carry(changed), []);
+    assert_eq!(scene.carry(changed), b"");
 
     let mut members = scene.open(&scene.primary());
     let Parcel { tunnel, bytes } = scene.note(&mut members, 1);
-    assert_ne!(scene.carry(Parcel { tunnel, bytes: bytes.clone() }), []);
-    assert_eq!(scene.carry(Parcel { tunnel, bytes }), []);
+    assert_ne!(scene.carry(Parcel { tunnel, bytes: bytes.clone() }), b"");
+    assert_eq!(scene.carry(Parcel { tunnel, bytes }), b"");
 
     let mut members = scene.open(&scene.primary());
     assert_eq!(scene.highest_after(&mut members, 2), Some(2));

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use onecopy_auth::Holder;
 use onecopy_os::clock;
 use onecopy_wire::Time;
 
@@ -30,7 +29,7 @@ impl Shares {
 
     /// Says whether the link may have its turn in this round.
     pub fn begin_turn<T>(&mut self, link: &Link<T>) -> bool {
-        let is_limited = link.peer.as_ref().is_some_and(|it| matches!(it.holder, Holder::Node(..)));
+        let is_limited = link.peer.as_ref().is_some_and(|it| it.holder.is_limited());
         self.turn = None;
         let Some(account) = link.account.filter(|_| is_limited) else { return true };
         let place = self.spent.iter().position(|it| it.0 == account).unwrap_or_else(|| {

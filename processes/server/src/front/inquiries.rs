@@ -7,6 +7,8 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Duration;
 
+use onecopy_access_log::{Caller, Deed, Event, record};
+use onecopy_auth::{Holder, Right};
 use onecopy_net::LinkId;
 use onecopy_os::{clock, work};
 use onecopy_wire::Time;
@@ -40,11 +42,13 @@ pub struct Inquiries {
     asked: u64,
     /// Each lane's latest, so that the server's totals do not fall when one hangs.
     statuses: Vec<ServerStatus>,
+    /// Each tool's latest line in the access log.
+    logged: BTreeMap<LinkId, Deed>,
 }
 
 impl Inquiries {
     pub fn new(statuses: Vec<ServerStatus>) -> Self {
-        Self { open: BTreeMap::new(), asked: 0, statuses }
+        Self { open: BTreeMap::new(), asked: 0, statuses, logged: BTreeMap::new() }
     }
 }
 
@@ -56,7 +60,7 @@ impl Front {
             let address = members.into_iter().find(|it| it.id == to).map(|it| it.address);
             return self.open_tunnel(tool, address.ok_or(NoTunnel::NoCoordinator(to)));
         }
-        if let Err(why) = self.check_query(tool, &query) {
+        if let Err(why) = check_size(&query).and_then(|()| self.check_right(tool, &query)) {
             return self.links.send(tool, &Answer::Unavailable(why));
         }
         if let Query::Revoke(serial, signature) = &query {
@@ -108,6 +112,11 @@ impl Front {
         if is_for_node(&inquiry.query) && !inquiry.is_relayed && lane + 1 < count {
             return self.ask_lanes(number, Inquiry { lanes: lane + 1..lane + 2, ..inquiry });
         }
+        if matches!(&answer, Answer::Unavailable(why) if why == rights::NO_INSPECTOR) {
+            let tool = inquiry.tool;
+            let caller = Caller::new(self.links.peer(tool), self.links.remote_address(tool));
+            record(Event::Refusal, caller, Deed::new("list-blocks"), rights::NO_INSPECTOR);
+        }
         if let Answer::Status(status) = &answer {
             self.inquiries.statuses[lane].clone_from(status);
         }
@@ -142,41 +151,35 @@ impl Front {
         hung.into_iter().for_each(|(lane, number)| self.answer_for_hung(lane, number));
     }
 
-    fn check_query(&self, tool: LinkId, query: &Query) -> Result<(), String> {
-        let too_many = |most| Err(format!("a query may name {most} blocks at most"));
-        let may_inspect =
-            || self.links.peer(tool).is_some_and(|it| it.holder.check_inspector().is_ok());
-        match query {
+    /// Holds a query to the tool's credential, and logs it unless it is a mere question.
+    fn check_right(&mut self, tool: LinkId, query: &Query) -> Result<(), String> {
+        let (needed, deed) = rights::demand(query);
+        let pass = self.links.peer(tool).ok_or("the connection has ended")?;
+        let allowed = match &pass.holder {
             // The lane knows the volume's name.
-            Query::Stored { .. } | Query::Changed { .. } => Ok(()),
-            _ if rights::limits(&self.links, tool).is_some() => Err(rights::NO_INSPECTOR.into()),
-            Query::Ram(Scope::Blocks(blocks))
-            | Query::Frames(_, Scope::Blocks(blocks))
-            | Query::Directory(Scope::Blocks(blocks))
-                if blocks.len() > FRAME_PAGE =>
-            {
-                too_many(FRAME_PAGE)
+            Holder::Node(..) if rights::is_listing(query) => Ok(()),
+            Holder::Node(..) => Err(rights::NO_INSPECTOR.into()),
+            // Only this very server is let in, for its metrics.
+            Holder::Server(_) if needed == Right::Watch => Ok(()),
+            holder => {
+                let what = deed.as_ref().map_or("asking about blocks", Deed::action);
+                holder.check_right(needed, what).map_err(|it| it.to_string())
             }
-            Query::Versions(blocks) if blocks.len() > PAGE => too_many(PAGE),
-            // A server's credential may ask for a status, but opens no other server's blocks.
-            Query::Kept(..) | Query::Replaced(..) | Query::Aside(_) if !may_inspect() => {
-                Err("only an administrator may read kept bytes".into())
+        };
+        let caller = || Caller::new(Some(pass), self.links.remote_address(tool));
+        match (&allowed, deed) {
+            (Err(why), deed) => {
+                record(Event::Refusal, caller(), deed.unwrap_or(Deed::new("inspect")), why);
             }
-            Query::Checksums(..) if !may_inspect() => {
-                Err("only an administrator may read checksums".into())
+            // The steps and the pages of one command share a line.
+            (Ok(()), Some(deed)) if self.inquiries.logged.get(&tool) != Some(&deed) => {
+                record(Event::Command, caller(), deed.clone(), "begun");
+                self.inquiries.logged.retain(|&it, _| self.links.tag(it).is_some());
+                self.inquiries.logged.insert(tool, deed);
             }
-            Query::Cut(..) | Query::Fold(_) if !may_inspect() => {
-                Err("only an administrator may take or delete snapshots".into())
-            }
-            Query::Cut(snapshots, _) if snapshots.len() > CUT_TOGETHER => {
-                Err(format!("{CUT_TOGETHER} snapshots at most can share a moment"))
-            }
-            Query::ClearSuspect if !may_inspect() => {
-                Err("only an administrator may clear a suspect disk".into())
-            }
-            Query::Revoke(..) if !may_inspect() => Err("only an administrator may revoke".into()),
-            _ => Ok(()),
+            (Ok(()), _) => {}
         }
+        allowed
     }
 
     fn ask_lanes(&mut self, number: u64, inquiry: Inquiry) {
@@ -225,6 +228,24 @@ impl Front {
         status.revoked.0 = self.links.credential().attested_beyond(0).unwrap_or_default().1;
         status.cpu_micros = clock::cpu_used().as_micros() as u64;
         status.work_micros = work::total().as_micros() as u64;
+    }
+}
+
+fn check_size(query: &Query) -> Result<(), String> {
+    let too_many = |most| Err(format!("a query may name {most} blocks at most"));
+    match query {
+        Query::Ram(Scope::Blocks(blocks))
+        | Query::Frames(_, Scope::Blocks(blocks))
+        | Query::Directory(Scope::Blocks(blocks))
+            if blocks.len() > FRAME_PAGE =>
+        {
+            too_many(FRAME_PAGE)
+        }
+        Query::Versions(blocks) if blocks.len() > PAGE => too_many(PAGE),
+        Query::Cut(snapshots, _) if snapshots.len() > CUT_TOGETHER => {
+            Err(format!("{CUT_TOGETHER} snapshots at most can share a moment"))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -77,6 +77,7 @@ impl Lane {
             return self.machine.net.links.refuse(link, "this node has dialled again since");
         }
         let links = &self.machine.net.links;
+        self.visits.welcome(link, (node, label), links);
         let is_reader = rights::limits(links, link).map(|it| it.read_only);
         if let Some((account, is_reader)) = links.credential_of(link).zip(is_reader) {
             self.machine.server.limit_grants(conn, account as u32, is_reader);
@@ -153,7 +154,7 @@ impl Lane {
     }
 
     pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
-        self.process.complaints.note_end(remote, self.origins.at(link), error);
+        self.process.complaints.note_end(remote, (&self.origins, link), error);
         self.forget(link, remote, error);
         if let (Remote::Partner(peer), NetError::OtherLanes(_) | NetError::Refused(_)) =
             (remote, error)

@@ -170,6 +170,7 @@ fn give_maps(stream: &Stream, world: &Mutex<World>) -> io::Result<()> {
                 problem: None,
                 refusers: Vec::new(),
                 awaited: Default::default(),
+                expiring: Default::default(),
                 findings: Vec::new(),
                 outlook: Default::default(),
                 lags: Default::default(),

@@ -1,0 +1,64 @@
+//! A change of the authority, as the manual has it.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::thread;
+
+use onecopy_client::{Client, Options, Placement};
+use onecopy_wire::ServerId;
+
+use crate::common::{TestCluster, assert_holds, eventually, fill};
+use crate::wire::{Wire, node};
+use crate::{cluster_with_volumes, command_for, file_for, issue};
+
+/// Runs a step, and waits until every process has logged what it took up from its new file.
+fn step(cluster: &TestCluster, name: &str, words: &str) {
+    cluster.onecopy(&format!("credential authority {name}")).ok();
+    for role in cluster.processes() {
+        let log = || fs::read_to_string(cluster.log_path(role)).unwrap();
+        eventually(&format!("{role} has the file of {name}"), || log().contains(words));
+    }
+}
+
+#[test]
+fn the_authority_changes_under_load_and_nothing_of_the_old_one_counts() {
+    let mut cluster = cluster_with_volumes();
+    let (revoked, serial) = issue(&cluster, "admin fired");
+    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    let file = file_for(&cluster, &issue(&cluster, "node app --volumes db").0);
+    let volume = Client::connect(&file, Options::default()).unwrap().volume("db").unwrap();
+    let (rounds, is_done) = (AtomicU32::new(0), AtomicBool::new(false));
+    let load = || {
+        while !is_done.load(Relaxed) {
+            let round = rounds.fetch_add(1, Relaxed);
+            fill(&volume, 0..16, round, Placement::Evict);
+            assert_holds(&volume, 0..16, round);
+        }
+    };
+    let change = || {
+        cluster.onecopy("credential authority switch").fails("authority add` first");
+        step(&cluster, "add", "trusts is now 2");
+        cluster.onecopy("credential authority retire").fails("authority switch` first");
+        // As a thief could make it, who has the old key and the new authority's certificate.
+        let stolen = cluster.dir().join("stolen.pem");
+        fs::rename(issue(&cluster, "admin thief").0, &stolen).unwrap();
+        step(&cluster, "switch", "new connections use credential");
+        cluster.onecopy("credential authority add").fails("authority retire` first");
+        let thief = Wire::open(&file_for(&cluster, &stolen), ServerId(0), node(7, 1));
+        step(&cluster, "retire", "trusts is now 1");
+        thief.expect_dismissal("retired authority");
+        command_for(&cluster, &stolen, "volume list").fails("or authorities");
+        assert!(!revoked.exists());
+        let round = rounds.load(Relaxed);
+        eventually("the load goes on", || rounds.load(Relaxed) > round + 1);
+    };
+    thread::scope(|scope| {
+        let (load, change) = (scope.spawn(load), scope.spawn(change).join());
+        is_done.store(true, Relaxed);
+        load.join().and(change).unwrap();
+    });
+    cluster.settle();
+    let listed = cluster.onecopy("credential list").json();
+    assert_eq!(listed.as_array().unwrap().len(), cluster.processes().len() + 2, "{listed}");
+    cluster.onecopy("audit").ok();
+}
