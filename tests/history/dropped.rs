@@ -11,10 +11,10 @@ use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::WriteId;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Content, NodeId, ServerId, ShardId, Version};
 
-use crate::backups::{apply_despite, backup, lose_coordinators, restore_from};
+use crate::backups::{apply, apply_despite, backup, lose_coordinators, plan, restore_from};
 use crate::common::{TestCluster, eventually, pattern, scratch, server};
 use crate::restored::back_up;
-use crate::{BLOCKS, copy, expect, filled, supervise};
+use crate::{BLOCKS, COORDINATORS, copy, expect, filled, supervise};
 
 /// A cluster that has stopped after server 1 took over from server 0.
 struct Deposed {
@@ -139,4 +139,32 @@ fn a_restore_with_no_whole_disk_leaves_dropped_writes_to_the_operator() {
         cluster.onecopy(&format!("recover v {written} --undo --checksum {before} --yes")).ok();
         expect(cluster, "v", 1);
     }
+}
+
+/// Server 0 was the heir of a loss, and had taken one discard from a disk that is gone now.
+#[test]
+fn a_restore_after_a_crash_in_a_merge_names_the_risk_and_no_node_stops_the_shard() {
+    let mut cluster = filled(TestCluster::start(2));
+    back_up(&cluster);
+    let control = Control::new(cluster.file());
+    let addr = BlockAddr::new(control.volume("v").unwrap().id, BLOCKS.end - 1);
+    let shard = control.map().unwrap().locate(addr).shard;
+    lose_coordinators(&mut cluster);
+    let version = with_store(&cluster, 0, |store| {
+        let version = Version(store.state(shard).position.0 + 5);
+        store.stage(shard, &Record::Copy { addr, version, content: None });
+        version
+    });
+    let backup = backup(&cluster);
+    let said = plan(&cluster, &backup, &[0, 1]).arg("--accept-data-loss").ok();
+    COORDINATORS.into_iter().chain([0, 1].map(server)).for_each(|it| _ = apply(&cluster, it).ok());
+    supervise(&mut cluster);
+
+    let volume = cluster.client(0).volume("v").unwrap();
+    let version_now = || volume.scan(addr.block()).unwrap().version();
+    assert_eq!(version_now(), version);
+    let primary = Control::new(cluster.file()).map().unwrap().locate(addr).primary.unwrap();
+    cluster.kill(server(primary.server.0));
+    assert_eq!(version_now(), version);
+    assert!(said.contains("no disk has every write"), "{said}");
 }

@@ -284,8 +284,9 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
             snapshots.extend(markers.map(|it| it.addr.volume()));
             let discarded = page.iter().filter(|it| it.discarded);
             clones.extend(discarded.filter_map(|it| Cloned::marked_by(it.addr, shard)));
-            let skipped = page.iter().map(|it| it.version).filter(|&it| gaps.contains(it));
-            merged = skipped.fold(merged, Version::max);
+            // A merge comes before the term's mark, which makes the gap that its versions lie in.
+            let is_merged = |&it: &Version| gaps.contains(it) || complete && it > position;
+            merged = page.iter().map(|it| it.version).filter(is_merged).fold(merged, Version::max);
             // The state is on flash, which may have been lost or set back without the disk tier.
             if !complete {
                 position = page.iter().map(|it| it.version).fold(position, Version::max);

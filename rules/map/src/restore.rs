@@ -85,6 +85,7 @@ pub struct ShardCopy {
     #[serde(default)]
     pub latest: Vec<Version>,
     /// The last version of a block that a merge brought it, and that its own history has skipped.
+    /// It is past the position if that merge was cut short.
     #[serde(default)]
     pub merged: Version,
     /// The last version that a node has shown it to lack.

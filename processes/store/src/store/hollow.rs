@@ -48,10 +48,40 @@ impl Store {
                 store.finish_writing();
             }
         }
+        // A node that read a version in the gap before that term would report a lost write.
+        for shard in Vec::from_iter(store.catalog.states.keys().copied()) {
+            let mut receipts = store.state(shard).receipts.clone();
+            receipts.gaps.between.clear();
+            store.stage(shard, &store.state(shard).record_with(receipts));
+        }
         store.close()?;
         let path = dir.join(FILE_NAME);
         let file = File::options().write(true).open(&path);
         let extended = file.and_then(|it| it.write_all_at(&ZERO_BLOCK, byte_offset(slot(count))));
         extended.map_err(|cause| Unusable::Io(cause).at(&path))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use onecopy_wire::peer::Record;
+    use onecopy_wire::{ShardId, Term};
+
+    use super::*;
+
+    #[test]
+    fn no_block_has_a_version_that_its_shard_has_skipped() {
+        let (dir, shard) = (tempfile::tempdir().unwrap(), ShardId(0));
+        let open = || Store::open(dir.path(), StoreOptions::default()).unwrap();
+        let (mut store, position) = (open(), Version(2 * VERSIONS));
+        store.stage(
+            shard,
+            &Record::State { position, term: Term(1), complete: true, receipts: None },
+        );
+        assert!(store.state(shard).receipts.gaps.contains(Version(VERSIONS)));
+        store.close().unwrap();
+        Store::fill_with_holes(dir.path(), VolumeId(1), 1, 1).unwrap();
+        let state = open().state(shard).clone();
+        assert_eq!((state.position, state.receipts.gaps.between), (position, Vec::new()));
     }
 }

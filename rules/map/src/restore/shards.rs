@@ -98,7 +98,7 @@ impl<'a> Copies<'a> {
         let terms = self.holders.iter().map(|(_, it)| it.term);
         // Any of them may have served. See `versions::last_served`.
         entry.term = Term(terms.fold(entry.term, Term::max).0 + 2);
-        let positions = self.holders.iter().map(|(_, it)| it.position);
+        let positions = self.holders.iter().map(|(_, it)| reach(it));
         let reached = positions.fold(entry.start.max(entry.floor), Version::max);
         entry.start = versions::past_loss(reached);
         entry.begin_membership();
@@ -140,9 +140,14 @@ fn sure_term(copy: &ShardCopy) -> Option<Term> {
     copy.complete.then_some(copy.term)
 }
 
+/// The last version that a disk knows of.
+fn reach(copy: &ShardCopy) -> Version {
+    copy.position.max(copy.merged)
+}
+
 fn is_behind(entry: &ShardEntry, best: &ShardCopy, holders: &[Holder<'_>]) -> bool {
     let is_later = |(_, it): &Holder<'_>| {
-        it.position > best.position && sure_term(it).is_none_or(|term| term >= best.term)
+        reach(it) > best.position && sure_term(it).is_none_or(|term| term >= best.term)
     };
     let is_current = |(id, it): &Holder<'_>| it.complete && entry.has_in_sync(*id);
     // Those that went on without it have lost their copies, and what they wrote.
@@ -275,6 +280,16 @@ mod tests {
         }
         let (entry, is_risk) = restored(|[it, _]| it.merged = Version(3));
         assert_eq!((entry.loss_accepted_below, is_risk), (Version(4), false));
+    }
+
+    #[test]
+    fn a_merge_that_was_cut_short_is_a_risk_and_is_made_again() {
+        for heir in 0..2 {
+            let merged = versions::past_loss(Version(1 << 60));
+            let (entry, is_risk) = restored(|disks| disks[heir].merged = merged);
+            assert_eq!((is_risk, entry.awaits_merge), (true, true));
+            assert!(merged < entry.loss_accepted_below && entry.loss_accepted_below == entry.start);
+        }
     }
 
     #[test]
