@@ -70,5 +70,19 @@ So one that is turned away a second time now keeps its number. In four rounds of
 
 **Cost.** A refused write's checksum is worked out again.
 
-**Left open.** Eight at a time are too few on slower disks, so `killed_nodes_do_not_slow_a_deep_writer_whose_syncs_take_ten_milliseconds` is expected to fail.
-A bounded table that keeps every recent receipt must hold some writer back, as in [402](402-receipts-and-an-idle-node.md).
+## A share of what is left
+
+Eight at a time were too few with syncs of 10 ms. The fault was the step: the first writers could take 1,024 each, and every later one only eight, though 9,000 places were free.
+
+**Fix.** In a crowded table a writer may have one receipt for every 16 free places, as a switch shares its buffer among ports. Dead writers then count as rivals with equal shares, and need not be told from live ones.
+The last 4,096 places stay with writers that have fewer than eight, so that deep writers keep no newcomer to one at a time. No format changes, and a primary of an older release only gives less.
+
+| killed before | the next writer's receipts, before | now |
+|---|--:|--:|
+| 20 nodes with 1,000 writes each | 8 | 301 |
+| 200 with 128 or more | 8 | 92 |
+| 36 with 1,000, one after the other | 8 | 93 |
+
+**Tests.** `killed_nodes_do_not_slow_a_deep_writer_whose_syncs_take_ten_milliseconds` and `a_writer_gets_a_share_of_a_table_that_others_have_filled`.
+
+**Limit.** A bounded table that keeps every recent receipt must hold some writer back, as in [402](402-receipts-and-an-idle-node.md). The share falls to eight after about 2,500 writers of one shard at once, or 75 in turn that each die with 1,000 writes open, all within 10 s.

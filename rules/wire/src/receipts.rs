@@ -104,9 +104,14 @@ impl Receipts {
     pub const MAX_UNCONFIRMED: usize = 1024;
     /// Of all writers together, so that they fit a frame.
     const MAX_TOTAL: usize = 30_720;
-    /// While the recent writers have this many, one that has a few gets no more.
+    /// While the recent writers have this many, each gets only a share of the room that is left.
     pub const CROWDED: usize = 16_384;
+    /// The room past this is for writers that have fewer than [`Self::FEW`].
+    const SHARED: usize = 21_504;
     const FEW: usize = 8;
+    /// A writer may have one receipt for so many free places. So however many have filled the
+    /// table, and died, the next gets about as many as each of them had.
+    const FREE_FOR_EACH: usize = 16;
 
     /// The writers, and the highest version among forgotten receipts, for a store to keep.
     pub fn parts(&self) -> (&BTreeMap<NodeId, Writer>, Version) {
@@ -159,8 +164,10 @@ impl Receipts {
             return true;
         }
         let own = own.iter().filter(|it| it.number >= id.confirmed_below).count();
-        let limit =
-            if own < Self::FEW { Self::MAX_TOTAL - Self::MAX_WRITERS } else { Self::CROWDED };
+        let limit = match own < Self::FEW {
+            true => Self::MAX_TOTAL - Self::MAX_WRITERS,
+            false => Self::SHARED.saturating_sub(own * Self::FREE_FOR_EACH).max(Self::CROWDED),
+        };
         let others = self.writers.iter().filter(|(node, it)| **node != id.node && it.latest > old);
         own + others.map(|(_, writer)| writer.unconfirmed.len()).sum::<usize>() < limit
     }
@@ -271,6 +278,27 @@ mod tests {
                 );
             }
             assert_eq!(receipts.find(id(LARGE, LARGE), Version(LARGE)), Attempt::Unknown);
+        }
+    }
+
+    #[test]
+    fn a_writer_gets_a_share_of_a_table_that_others_have_filled() {
+        for (writers, at_once, least) in [(20, 20, 256), (200, 200, 64), (36, 1, 64)] {
+            let (mut receipts, mut version) = (Receipts::default(), Version::ZERO);
+            let mut write = |node, number| {
+                let (node, fingerprint) = (NodeId(node), Fingerprint::default());
+                let id = WriteId { node, number, confirmed_below: 0, fingerprint };
+                version = version.next();
+                receipts.has_room_for(id, Version::ZERO).then(|| receipts.record(id, version))
+            };
+            for first in (1..=writers).step_by(at_once as usize) {
+                for number in 0..1000 {
+                    (first..first + at_once).for_each(|node| _ = write(node, number));
+                }
+            }
+            let share = (0..1000).map_while(|number| write(0, number)).count();
+            assert!(share >= least, "{share} after {writers} writers");
+            assert_eq!(receipts.forgotten, Version::ZERO);
         }
     }
 

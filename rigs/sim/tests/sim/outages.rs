@@ -396,9 +396,7 @@ fn nodes_that_were_just_killed_do_not_slow_a_deep_writer() {
     deep_writer_ends_in_time_after(|node| Crash(Host::Node(node)));
 }
 
-// A known issue: it has room for eight receipts until theirs are old.
 #[test]
-#[should_panic(expected = "their receipts held it")]
 fn killed_nodes_do_not_slow_a_deep_writer_whose_syncs_take_ten_milliseconds() {
     let ends: [fn(usize) -> Fault; 2] = [Close, |node| Crash(Host::Node(node))];
     let [closed, killed] = ends.map(|end| {
