@@ -1,6 +1,7 @@
 //! Starts, kills and freezes coordinators, and watches the map as a server would.
 
 use std::net::TcpStream;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus, Stdio};
 use std::sync::Arc;
@@ -76,13 +77,22 @@ pub struct Cluster {
     /// Before `dir`, so that they are killed before it is removed.
     children: Vec<Option<Process>>,
     dir: TempDir,
+    _claim: UdpSocket,
+}
+
+/// A loopback address that no other test takes while the socket is open.
+fn claim_host() -> (Ipv4Addr, UdpSocket) {
+    let hosts = (1..255).flat_map(|b| (0..=255).map(move |c| Ipv4Addr::new(127, b, c, 1)));
+    // From anywhere, so that what an ended test left in the kernel is seldom met.
+    let mut hosts = hosts.skip(rand::random_range(0..60_000));
+    hosts.find_map(|host| Some((host, UdpSocket::bind((host, 7400)).ok()?))).unwrap()
 }
 
 impl Cluster {
     /// Starts nothing yet. The servers exist only in the file.
     pub fn new(coordinators: usize, servers: u16) -> Self {
         // A loopback address of its own keeps other tests off the ports of killed coordinators.
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let (host, _claim) = claim_host();
         // Fixed ports, as a socket that probed for one could live on in another test's fork.
         let address = |port| format!("{host}:{port}").parse::<Address>().unwrap();
         let file =
@@ -101,6 +111,7 @@ impl Cluster {
             flush: Duration::ZERO,
             dir,
             children,
+            _claim,
         }
     }
 
