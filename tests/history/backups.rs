@@ -844,11 +844,18 @@ fn a_restore_takes_the_blocks_that_only_a_third_holder_has() {
     // Its old disk leads the shards that have left it, as the only complete one.
     swap_disk(&mut cluster, server(1));
     let unspoilt = [0, 2].map(|id| held_by(&cluster, id, &map));
-    spoil_journal_page(&cluster, 0, 3);
-    spoil_journal_page(&cluster, 2, 5);
-    let [first, second] = [0, 2].map(|id| held_by(&cluster, id, &map));
     let shared = &unspoilt[0] & &unspoilt[1];
-    assert!([&first - &second, &second - &first].iter().all(|only| !only.is_disjoint(&shared)));
+    let each_lacks_some = |first: &BTreeSet<_>, second: &BTreeSet<_>| {
+        [first - second, second - first].iter().all(|only| !only.is_disjoint(&shared))
+    };
+    // Timing decides which writes share a page.
+    let [firsts, seconds] = [0, 2].map(|id| held_without_each_page(&cluster, id, &map));
+    let mut pairs = firsts.iter().flat_map(|first| seconds.iter().map(move |it| (first, it)));
+    let pages = pairs.find(|(first, second)| each_lacks_some(&first.1, &second.1)).unwrap();
+    spoil_journal_page(&cluster, 0, pages.0.0);
+    spoil_journal_page(&cluster, 2, pages.1.0);
+    let [first, second] = [0, 2].map(|id| held_by(&cluster, id, &map));
+    assert!(each_lacks_some(&first, &second));
 
     let backup = backup(&cluster);
     restore_despite(&mut cluster, &backup, "no disk has every write");
@@ -900,7 +907,26 @@ fn a_disk_that_has_since_forgotten_an_empty_volume_is_still_the_surveyed_one() {
 fn held_by(cluster: &TestCluster, id: u32, map: &ClusterMap) -> BTreeSet<BlockAddr> {
     let spare = scratch();
     copy(cluster.data_dir(server(id)), spare.path());
-    let store = Tiers::open(spare.path(), TierOptions::default()).unwrap();
+    held_in(spare.path(), map)
+}
+
+/// The same, if any one of its journal's early pages were lost.
+fn held_without_each_page(
+    cluster: &TestCluster,
+    id: u32,
+    map: &ClusterMap,
+) -> Vec<(usize, BTreeSet<BlockAddr>)> {
+    let without = |page| {
+        let spare = scratch();
+        copy(cluster.data_dir(server(id)), spare.path());
+        let copies = damage(spare.path(), Target::Page(page), 2).unwrap();
+        (copies == 2).then(|| (page, held_in(spare.path(), map)))
+    };
+    (3..7).filter_map(without).collect()
+}
+
+fn held_in(dir: &Path, map: &ClusterMap) -> BTreeSet<BlockAddr> {
+    let store = Tiers::open(dir, TierOptions::default()).unwrap();
     let all = map.volumes.by_id.keys().flat_map(|&id| BLOCKS.map(move |it| BlockAddr::new(id, it)));
     let held = all.filter(|&it| store.version(map.locate(it).shard, it) != Version::ZERO).collect();
     store.close().unwrap();
