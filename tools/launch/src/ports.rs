@@ -1,10 +1,12 @@
 //! Loopback ports that stay ours while the process that listens on one is dead.
 //!
-//! Outgoing connections cannot take them, as they lie outside the kernel's ephemeral range. Other
-//! local clusters will not, as each claims a TCP port by holding the UDP port of the same number.
+//! Outgoing connections cannot take them, as they lie outside the kernel's ephemeral range, or else
+//! stay bound. Other local clusters will not, as each claims a TCP port by holding the UDP port of
+//! the same number.
 
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::ops::RangeInclusive;
+use std::os::fd::OwnedFd;
 use std::{fs, io};
 
 use rand::seq::SliceRandom;
@@ -19,18 +21,20 @@ const EPHEMERAL_RANGE: &str = "/proc/sys/net/ipv4/ip_local_port_range";
 pub struct Port {
     number: u16,
     _claim: UdpSocket,
+    _probe: Option<OwnedFd>,
 }
 
 impl Port {
     /// Claims this very port, if it is free.
     pub fn claim(number: u16) -> io::Result<Self> {
         let claim = UdpSocket::bind((Ipv4Addr::LOCALHOST, number))?;
-        // The probe never listens, so it is in nobody's way if a fork keeps it open for a moment.
+        // The probe never listens, so it is not in the way of the process that will.
         let probe =
             socket_with(AddressFamily::INET, SocketType::STREAM, SocketFlags::CLOEXEC, None)?;
         sockopt::set_socket_reuseaddr(&probe, true)?;
         bind(&probe, &claim.local_addr()?)?;
-        Ok(Self { number, _claim: claim })
+        let probe = ephemeral_range()?.contains(&number).then_some(probe);
+        Ok(Self { number, _claim: claim, _probe: probe })
     }
 
     /// Claims any `count` free ports.
@@ -74,6 +78,15 @@ mod tests {
     fn a_claimed_port_is_refused_to_others_but_free_to_listen_on() {
         let port = Port::claim_any(1).unwrap().remove(0);
         assert!(Port::claim(port.number).is_err());
+        TcpListener::bind(port.address()).unwrap();
+    }
+
+    #[test]
+    fn an_ephemeral_one_is_kept_from_outgoing_connections() {
+        let port = ephemeral_range().unwrap().find_map(|it| Port::claim(it).ok()).unwrap();
+        let flags = SocketFlags::CLOEXEC;
+        let outgoing = socket_with(AddressFamily::INET, SocketType::STREAM, flags, None).unwrap();
+        assert!(bind(&outgoing, &port.address()).is_err());
         TcpListener::bind(port.address()).unwrap();
     }
 
