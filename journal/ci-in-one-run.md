@@ -43,3 +43,13 @@ directory (3cc83dfe), and passed 60 of 60 such runs.
 `nodes_that_share_a_credential_and_fall_behind_get_every_answer` met a failover, which its hand-made nodes cannot follow. The first guess was that those nodes cause it, by answering no probe.
 That was wrong: with 12 s more of their silence it passes. It had shared five cores with other tests and a build, so its server was probably starved. On two cores of its own it takes 4 s.
 The test is unchanged.
+
+## Three more, in one full run
+
+| test | cause | change |
+|---|---|---|
+| `a_restore_takes_the_blocks_that_only_a_third_holder_has` | It spoiled pages 3 and 5 of two journals, and timing decides which writes share a page. Its own check of that set-up failed, in 4 of 10 runs on crowded cores | It tries the early pages on copies, and spoils a pair that meets the same check. 20 of 20 runs passed |
+| `a_change_reaches_only_those_interested_and_only_as_a_delta` | Two tests drew the same loopback address, of 65,000 | A test claims its address |
+| `stopped_5f34b55b::reads_back_after_a_restore` | **Not known,** as its output was lost, and 198 more runs passed. One of its servers has a port in the ephemeral range, which any other test could take between the claim and the server's start | A claim keeps such a port bound. A full run now ends with each panic's message |
+
+A wrong guess at the third: that `up` tells slow coordinators of changed ports too late. With coordinators that took 6 s to start, the cluster settled all the same, as the cluster file's addresses count.

@@ -51,6 +51,7 @@ fn run_in_passes(cores: usize) -> Result<()> {
     });
     passes.extend(computed);
     passes.iter().for_each(|pass| eprint!("{}", pass.summary));
+    passes.iter().flat_map(Pass::panics).for_each(|line| eprintln!("{line:.300}"));
     passes.iter().try_for_each(Pass::result).and(ran)
 }
 
@@ -92,6 +93,15 @@ impl Pass {
             }
         }
         Ok(Self { has_passed: nextest.wait()?.success(), summary })
+    }
+
+    /// Each panic with the start of its message, which the processes' logs would bury.
+    fn panics(&self) -> impl Iterator<Item = &str> {
+        let mut left = 0_usize;
+        self.summary.lines().filter(move |line| {
+            left = if line.contains(" panicked at ") { 3 } else { left.saturating_sub(1) };
+            left > 0
+        })
     }
 
     fn result(&self) -> Result<()> {
