@@ -73,3 +73,14 @@ It covers what the second reader wrote, and what came later. This reader wrote n
 Nobody else has read the coordinators' simulated crash that leaves the kernel running, or the promise check's new episodes.
 
 `a_restore_takes_the_blocks_that_only_a_third_holder_has` later got the rest of `let_disks_note_their_commits` too. It had killed the servers just after its last writes, and 127's rule then left those to `recover`. Nobody else has read that change.
+
+## A fourth reading
+
+This reader wrote none of these either.
+
+| test | verdict |
+|---|---|
+| `sqlite/commits.rs`, `sqlite/read_only.rs`, `postgres/lost_hosts.rs` | As strict. Their set-ups became functions that new tests share, and each old test passes its old arguments. |
+| `sqlite/transfers.rs`, `history/upgrades.rs`, `stored_data.rs` | They only gained tests. |
+| `damage/upgrade.rs` | As strict. One function has a new name. |
+| The new `#[ignore]`s in `sqlite/redo.rs` and `postgres/snapshots.rs` | They need other programs, and the full run has them. Those of `snapshots/timings.rs` are measurements. |
