@@ -94,6 +94,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $value }} shards have only one current copy."
+      - alert: OnecopyReplicaBehind
+        expr: onecopy_replica_lag_seconds > onecopy_replica_lag_limit_seconds
+        labels: { severity: warning }
+        annotations:
+          summary: Replica {{ $labels.name }} is {{ $value }} s behind. See its `onecopy volume replicate`.
       - alert: OnecopyProcessDown
         expr: up{job="onecopy"} == 0
         for: 1m

@@ -1,8 +1,8 @@
-//! `snapshot`: takes, lists and deletes snapshots.
+//! `snapshot`: takes, lists and deletes snapshots, and rolls back to one.
 
 use std::collections::BTreeSet;
 use std::fmt;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::global::Global;
 use crate::output::{confirm, or_dash, remark, size, table};
+use crate::volume::{date, rollback};
 
 /// How long a command goes on without progress. It covers a few failovers.
 pub const PATIENCE: Duration = Duration::from_secs(30);
@@ -32,6 +33,19 @@ pub enum Command {
     List {
         /// Only this volume's
         volume: Option<String>,
+    },
+    /// Make a volume what its snapshot is. To finish an interrupted rollback, run it again
+    Rollback {
+        /// The snapshot
+        #[arg(value_name = "VOLUME@NAME", value_parser = parse_name)]
+        name: Name,
+        /// Go ahead without asking. With no terminal, it needs this
+        // Lets a script go on; no gain was measured. Off, as the later writes are lost. Give it
+        // only where they are meant to go. See journal/bugs/137-destroying-without-a-terminal.md.
+        #[arg(long, short)]
+        yes: bool,
+        #[command(flatten)]
+        flags: rollback::Flags,
     },
     /// Delete a snapshot. To finish an interrupted deletion, run it again
     Delete {
@@ -81,6 +95,9 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
     match command {
         Command::Create { names } => create(&file, names, global),
         Command::List { volume } => list(&file, volume, global),
+        Command::Rollback { name: Name { volume, snapshot }, yes, flags } => {
+            rollback::run(&file, &format!("{volume}@{snapshot}"), (&flags, yes), global)
+        }
         Command::Delete { name, yes } => delete(&file, &name, yes, global),
     }
 }
@@ -94,6 +111,7 @@ fn create(file: &ClusterFile, names: Vec<Name>, global: &Global) -> Result<()> {
     ensure!(distinct <= CUT_TOGETHER, "{CUT_TOGETHER} volumes at most can share a moment");
     let (volumes, mut wanted) = (Control::new(file).volumes()?, Vec::new());
     for Name { volume, snapshot } in names {
+        ensure!(!snapshot.starts_with(Snapshot::TEMPORARY), Refusal::BadSnapshotName(snapshot));
         wanted.push((
             volumes.named(&volume).cloned().ok_or(Refusal::NoSuchVolume(volume))?,
             snapshot,
@@ -170,14 +188,13 @@ fn delete(file: &ClusterFile, name: &Name, is_agreed: bool, global: &Global) -> 
 
 impl Row {
     fn of(volume: &str, snapshot: &Snapshot, used: Option<u64>) -> Self {
-        let taken_at = SystemTime::UNIX_EPOCH + Duration::from_secs(snapshot.taken_at);
         Self {
             name: format!("{volume}@{}", snapshot.name),
             volume: volume.into(),
             id: snapshot.id,
             size: snapshot.blocks * BLOCK_SIZE as u64,
             blocks: snapshot.blocks,
-            taken_at: humantime::format_rfc3339_seconds(taken_at).to_string(),
+            taken_at: date(snapshot.taken_at),
             state: match snapshot.state {
                 SnapshotState::Taking => "unfinished",
                 SnapshotState::Named => "ready",

@@ -1,4 +1,4 @@
-//! An export races a writer. This test has a process to itself, as every fork by another test would
+//! An export with no snapshot races a writer. This test has a process to itself, as every fork by another test would
 //! hold the writer up for about as long as an export takes.
 
 mod common;
@@ -33,7 +33,7 @@ fn whatever_exits_0_beside_a_writer_is_of_one_moment() {
         });
         let (mut whole, mut refused) = (0, 0);
         eventually("both outcomes have come often", || {
-            let output = cluster.onecopy("volume export db - --raw").output();
+            let output = cluster.as_reader("volume export db - --raw").output();
             if output.status.success() {
                 let is_at = |round, next| {
                     output.stdout == [image(0..next, round + 1), image(next..64, round)].concat()

@@ -1,26 +1,31 @@
 //! `volume export`: a volume as it was at one moment. It reads only the blocks that hold data.
 //!
-//! It lists every block's version before the copy and again after it. If the two listings are the
-//! same, each block had the bytes that were copied for all the time between them. A snapshot needs
-//! no such proof.
+//! It reads a temporary snapshot. If it can take none, it lists every block's version before the copy
+//! and again after it. If the two listings are the same, each block had the bytes that were copied for
+//! all the time between them.
 
+use std::fmt::Display;
 use std::io::{self, Write};
+use std::iter;
 use std::path::PathBuf;
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
-use anyhow::{Context, Result, ensure};
-use onecopy_client::{Error, Failure, Request, Volume};
+use anyhow::{Context, Result, anyhow, ensure};
+use onecopy_auth::Holder;
+use onecopy_client::{Failure, Volume};
 use onecopy_cluster::{ClusterFile, Control};
-use onecopy_inspect::{ListError, Lister, Listing};
+use onecopy_inspect::{ListError, Lister, Listing, Snapshots, Temporary};
+use onecopy_map_rules::check_open;
 use onecopy_wire::map;
 use onecopy_wire::snapshot::SnapshotState;
 use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ZERO_BLOCK};
 use roaring::RoaringTreemap;
 
-use super::backup::{self, Header};
+use super::backup::{self, Ending, Header};
 use super::destination::Destination;
-use super::show::{Copied, ensure_none_lost};
-use super::{BATCH, PRIMARY_TIMEOUT, lost_mark, progress};
+use super::show::{Copied, date, ensure_none_lost};
+use super::source::{Earlier, Source};
+use super::{BATCH, PRIMARY_TIMEOUT, chunks, lost_mark, progress, scan};
 use crate::global::Global;
 use crate::output::remark;
 
@@ -33,13 +38,16 @@ pub struct Options {
     name: String,
     /// A new file, a pipe or a device; or - for standard output
     image: PathBuf,
+    /// Make an increment, which has only the changes since this backup or increment
+    #[arg(long, value_name = "EARLIER_FILE", conflicts_with_all = ["raw", "fuzzy"])]
+    since: Option<PathBuf>,
     /// Write the volume's bytes and nothing else, for other programs. Nothing shows damage to those
     // Gives what `qemu-img` and `dd` read. Off, as an import cannot check it. Use it to leave
     // onecopy, or to go back to 0.3.0. See journal/bugs/135-a-backup-proves-itself.md.
     #[arg(long)]
     raw: bool,
-    /// Accept an image whose blocks are of different moments, if something writes meanwhile
-    // Needs no stop of the writers; the gain was not measured. Off, as the image may be of no
+    /// Take no snapshot, and accept blocks of different moments if something writes meanwhile
+    // Needs no snapshot and no stop of the writers; the gain was not measured. Off, as the image may be of no
     // moment. Use it with a database's own backup mode. See journal/export-and-import.md.
     #[arg(long)]
     fuzzy: bool,
@@ -58,15 +66,19 @@ pub struct Options {
 
 struct Export<'a> {
     options: &'a Options,
+    /// What is read.
     volume: Volume,
+    earlier: Option<Earlier>,
+    /// What is read in place of the volume, or why the volume itself is.
+    temporary: Result<Temporary>,
     data_blocks: u64,
-    lost_blocks: Vec<u64>,
+    ending: Ending,
 }
 
 /// The volume, or a snapshot in the form of one.
 struct Subject {
     record: map::Volume,
-    taken_at: SystemTime,
+    taken_at: u64,
     is_doubtful: bool,
 }
 
@@ -76,13 +88,14 @@ enum Image {
 }
 
 pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()> {
+    let earlier =
+        options.since.as_deref().map(|it| Source::open(it)?.into_earlier()).transpose()?;
     let volume = crate::block::open(file, &options.name)?;
-    let volume = if options.salvage { volume.salvaging() } else { volume };
     let out = Destination::open(&options.image, options.yes)?;
     // Anything else may be standard output under another name.
     let may_print = matches!(out, Destination::NewFile(_));
-    let export = Export { options, volume, data_blocks: 0, lost_blocks: Vec::new() };
-    let (copied, is_doubtful) = export.run(file, out).with_context(|| match may_print {
+    let exported = Export::new(options, (file, volume), earlier).and_then(|it| it.run(file, out));
+    let (copied, is_doubtful) = exported.with_context(|| match may_print {
         true => format!("{:?} was not made", options.image),
         false => "the image is incomplete".into(),
     })?;
@@ -100,7 +113,39 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     Ok(())
 }
 
-impl Export<'_> {
+impl<'a> Export<'a> {
+    fn new(
+        options: &'a Options,
+        (file, mut volume): (&ClusterFile, Volume),
+        earlier: Option<Earlier>,
+    ) -> Result<Self> {
+        let volumes = Control::new(file).with_timeout(PRIMARY_TIMEOUT).volumes()?;
+        let record = volumes.origin(volume.id()).ok_or(ListError::Deleted)?;
+        if let Some(Earlier { name, header, moment, .. }) = &earlier {
+            ensure!(
+                header.cluster == file.id.to_string() && moment.volume == record.id,
+                "{name} is of another volume; name a backup of {}, or leave --since out",
+                record.name
+            );
+        }
+        if !volume.is_snapshot() {
+            check_open(&volumes, record.id)?;
+        }
+        let temporary = if volume.is_snapshot() || options.fuzzy {
+            Err(anyhow!("none was asked for"))
+        } else if matches!(file.client_credential()?.holder(), Holder::Node(..)) {
+            Err(anyhow!("a database node's credential may take none"))
+        } else {
+            let snapshots = Snapshots::new(file, PRIMARY_TIMEOUT);
+            snapshots.take_temporary(record, ".export-").map_err(Into::into)
+        };
+        if let Ok(temporary) = &temporary {
+            volume = volume.client().volume(&temporary.name())?;
+        }
+        let volume = if options.salvage { volume.salvaging() } else { volume };
+        Ok(Self { options, volume, earlier, temporary, data_blocks: 0, ending: Ending::default() })
+    }
+
     /// Also says whether it has copied a doubtful snapshot.
     fn run(mut self, file: &ClusterFile, out: Destination) -> Result<(Copied, bool)> {
         let (id, mut lister) = (self.volume.id(), Lister::new(file, PRIMARY_TIMEOUT)?);
@@ -109,79 +154,100 @@ impl Export<'_> {
         // This is a volume's moment, so the image has its size as of now.
         let control = Control::new(file).with_timeout(PRIMARY_TIMEOUT);
         let Subject { record, taken_at, is_doubtful } = self.subject(&control)?;
+        if before.is_none() && !self.options.raw {
+            self.ending.moment = lister.base(id)?;
+        }
+        let wanted = match (&self.earlier, &before) {
+            (Some(earlier), _) => &self.changed_since(earlier, &mut lister)?,
+            (None, Some(listing)) => &listing.with_data,
+            (None, None) => &lister.with_data(id, 0..record.blocks)?,
+        };
         let header = (!self.options.raw).then(|| Header {
             cluster: file.id.to_string(),
             volume: record.name.clone(),
             blocks: record.blocks,
-            taken_at: humantime::format_rfc3339_seconds(taken_at).to_string(),
+            taken_at: date(taken_at),
             fuzzy: self.options.fuzzy && before.is_some() || is_doubtful,
+            base: self.earlier.as_ref().map(|it| it.id.clone()),
             ..Header::default()
         });
         let mut image = Image::new(out, header.clone()).context(CANNOT_WRITE)?;
-        let with_data = match &before {
-            Some(listing) => &listing.with_data,
-            None => &lister.with_data(id, 0..record.blocks)?,
-        };
         let unchanged = before.as_ref().filter(|_| !self.options.fuzzy);
-        self.copy(&record, (with_data, unchanged), &mut image)?;
+        self.copy(&record, (wanted, unchanged), &mut image)?;
         if let Some(before) = unchanged {
-            ensure!(before.is_same_as(&lister.list(id, EVERY_BLOCK)?), changed(&record));
+            ensure!(before.is_same_as(&lister.list(id, EVERY_BLOCK)?), self.changed());
         }
         // A loss meanwhile may have taken blocks out of the listing, or been read through.
         if before.is_none() && self.subject(&control)?.is_doubtful != is_doubtful {
             return Err(Failure::Doubtful.into());
         }
-        image.finish(record.blocks, &self.lost_blocks).context(CANNOT_WRITE)?;
-        Ok((Copied::of(record, header, self.data_blocks, self.lost_blocks), is_doubtful))
+        image.finish(record.blocks, &self.ending).context(CANNOT_WRITE)?;
+        let lost_blocks = self.ending.lost_blocks.iter().collect();
+        Ok((Copied::of(record, header, self.data_blocks, lost_blocks), is_doubtful))
     }
 
     fn subject(&self, control: &Control) -> Result<Subject> {
         let (volumes, id) = (control.volumes()?, self.volume.id());
         let record = volumes.origin(id).ok_or(ListError::Deleted)?.clone();
         let Some((_, snapshot)) = volumes.snapshot(id) else {
-            ensure!(record.attachment.is_none(), Failure::Attached);
-            return Ok(Subject { record, taken_at: SystemTime::now(), is_doubtful: false });
+            ensure!(record.attachment.is_none(), self.unaided(Failure::Attached));
+            let taken_at = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
+            return Ok(Subject { record, taken_at, is_doubtful: false });
         };
         ensure!(snapshot.is_readable(), ListError::Deleted);
         let is_doubtful = snapshot.state == SnapshotState::Doubtful;
         ensure!(!is_doubtful || self.options.salvage, Failure::Doubtful);
-        let (name, blocks) = (self.volume.name().to_owned(), snapshot.blocks);
-        let record = map::Volume { id, name, blocks, shrinking: false, attachment: None, ..record };
-        let taken_at = SystemTime::UNIX_EPOCH + Duration::from_secs(snapshot.taken_at);
-        Ok(Subject { record, taken_at, is_doubtful })
+        let (name, blocks) = (self.options.name.clone(), snapshot.blocks);
+        let record = match self.temporary {
+            Ok(_) => map::Volume { blocks, ..record },
+            Err(_) => {
+                map::Volume { id, name, blocks, shrinking: false, attachment: None, ..record }
+            }
+        };
+        Ok(Subject { record, taken_at: snapshot.taken_at, is_doubtful })
+    }
+
+    /// With the blocks that `earlier` lacks, as a disk may have given them back.
+    fn changed_since(&self, earlier: &Earlier, lister: &mut Lister) -> Result<RoaringTreemap> {
+        let Earlier { name, moment, lost_blocks, .. } = earlier;
+        ensure!(self.volume.is_snapshot(), self.unaided("an increment needs a snapshot"));
+        let changed = lister.changed_since(moment)?;
+        let changed =
+            changed.map_err(|why| anyhow!("{why} {name} was made; make a full backup"))?;
+        let own = self.ending.moment.as_ref().ok_or(Failure::Doubtful)?;
+        ensure!(
+            iter::zip(&moment.cuts, &own.cuts).all(|(earlier, own)| earlier <= own),
+            "{name} is of a later moment than the snapshot; name an earlier backup"
+        );
+        Ok(changed | lost_blocks)
     }
 
     /// It fails if a block is newer than in the listing that must stay `unchanged`.
     fn copy(
         &mut self,
         record: &map::Volume,
-        (with_data, unchanged): (&RoaringTreemap, Option<&Listing>),
+        (wanted, unchanged): (&RoaringTreemap, Option<&Listing>),
         image: &mut Image,
     ) -> Result<()> {
-        let progress = progress(Some(with_data.rank(record.blocks - 1)))?;
-        let mut listed = with_data.iter().take_while(|&it| it < record.blocks).peekable();
-        while listed.peek().is_some() {
-            let batch = Vec::from_iter(listed.by_ref().take(BATCH));
-            // Scans leave every cached copy where it is.
-            let pages = self.volume.batch(batch.iter().copied().map(Request::Scan));
-            for (&block, page) in batch.iter().zip(pages) {
-                let page = match page {
-                    Err(Error::Failed { cause: Failure::Corrupt, .. }) => {
-                        self.note_lost(block)?;
-                        image.put_lost(block).context(CANNOT_WRITE)?;
-                        continue;
-                    }
-                    page => page?.into_page().expect("a scan gives a page"),
+        let progress = progress(Some(wanted.rank(record.blocks - 1)))?;
+        for batch in chunks(wanted.iter().take_while(|&it| it < record.blocks), BATCH) {
+            for (block, page) in scan(&self.volume, &batch)? {
+                let Some(page) = page else {
+                    self.note_lost(block)?;
+                    image.put_lost(block).context(CANNOT_WRITE)?;
+                    continue;
                 };
                 // The second listing would find it too, but perhaps hours later.
                 let addr = BlockAddr::new(record.id, block);
                 ensure!(
                     !unchanged.is_some_and(|it| it.predates(addr, page.version())),
-                    changed(record)
+                    self.changed()
                 );
                 if *page != ZERO_BLOCK {
                     image.put(block, &page).context(CANNOT_WRITE)?;
                     self.data_blocks += 1;
+                } else if self.earlier.is_some() {
+                    self.ending.zeros.insert(block);
                 }
             }
             progress.inc((batch.len() * BLOCK_SIZE) as u64);
@@ -195,8 +261,22 @@ impl Export<'_> {
             "block {block} is damaged on every disk in service; see `onecopy status`, \
              or save the rest with --salvage"
         );
-        self.lost_blocks.push(block);
+        self.ending.lost_blocks.insert(block);
         Ok(())
+    }
+
+    fn changed(&self) -> String {
+        self.unaided(format!(
+            "{} was written to during the export, so the image is of no single moment; export a \
+             snapshot of it, or stop its writers and export it again, or accept that with --fuzzy",
+            self.options.name
+        ))
+    }
+
+    /// Adds why it has no snapshot of its own.
+    fn unaided(&self, problem: impl Display) -> String {
+        let why = self.temporary.as_ref().err().expect("a snapshot would not have this problem");
+        format!("{problem} (the export took no snapshot: {why})")
     }
 }
 
@@ -226,20 +306,13 @@ impl Image {
         }
     }
 
-    fn finish(self, blocks: u64, lost_blocks: &[u64]) -> io::Result<()> {
+    fn finish(self, blocks: u64, ending: &Ending) -> io::Result<()> {
         match self {
-            Self::Backup(writer) => writer.finish(lost_blocks)?.finish(),
+            Self::Backup(writer) => writer.finish(ending)?.finish(),
             Self::Raw(mut out) => {
                 out.skip_to(blocks * BLOCK_SIZE as u64)?;
                 out.finish()
             }
         }
     }
-}
-
-fn changed(map::Volume { name, .. }: &map::Volume) -> String {
-    format!(
-        "{name} was written to during the export, so the image is of no single moment; \
-         export a snapshot of it, or stop its writers and export it again, or accept that with --fuzzy"
-    )
 }

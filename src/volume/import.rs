@@ -1,4 +1,5 @@
-//! `volume import`: a new volume from a backup or a raw image. Blocks of zeros take no space.
+//! `volume import`: a new volume from a backup and its increments, or from a raw image.
+//! Blocks of zeros take no space.
 //!
 //! The map marks the volume as being imported, so that nothing else opens it. The last step gives
 //! it its size and lifts the mark, and so no way of dying leaves a part that passes for the whole.
@@ -15,7 +16,7 @@ use onecopy_wire::{BLOCK_SIZE, Version, ZERO_BLOCK};
 
 use super::backup::Header;
 use super::show::{Copied, ensure_none_lost};
-use super::source::{Backup, Source};
+use super::source::{Backups, Source};
 use super::{BATCH, Batch, lost_mark, progress, raw};
 use crate::global::Global;
 
@@ -29,6 +30,9 @@ pub struct Options {
     name: String,
     /// A file, a pipe or a device; or - for standard input
     image: PathBuf,
+    /// That backup's increments, oldest first
+    #[arg(conflicts_with = "raw")]
+    increments: Vec<PathBuf>,
     /// Fail unless it holds a volume of exactly this size. A raw image needs it
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     size: Option<u64>,
@@ -42,7 +46,7 @@ pub struct Options {
 }
 
 enum Image {
-    Backup(Backup),
+    Backup(Backups),
     Raw(raw::Reader),
 }
 
@@ -140,10 +144,11 @@ fn lose(file: &ClusterFile, volume: &onecopy_client::Volume, blocks: &[u64]) -> 
 impl Image {
     fn open(options: &Options) -> Result<Self> {
         let source = Source::open(&options.image)?;
-        if options.raw || !source.begins_as_backup() {
+        if options.raw || !source.begins_as_backup() && options.increments.is_empty() {
             return raw::Reader::new(source, options.size, options.raw).map(Self::Raw);
         }
-        let backup = source.into_backup()?;
+        let backup = source.into_backups(&options.increments)?;
+        backup.ensure_full()?;
         let bytes = backup.header().blocks * BLOCK;
         let stated = options.size.unwrap_or(bytes);
         ensure!(

@@ -8,24 +8,30 @@ mod export;
 mod import;
 mod lost_mark;
 mod raw;
+mod replicate;
+mod rewriter;
+pub mod rollback;
 mod show;
 mod shrink;
 mod source;
 mod stream;
 mod verify;
 
+use std::iter;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use onecopy_auth::Right;
-use onecopy_client::{Access, EngineOptions, EngineVolume};
+use onecopy_client::{Access, EngineOptions, EngineVolume, Error, Failure, Page, Request};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
 use onecopy_cluster::{ClusterFile, Control, parse_size};
+use onecopy_map_rules::check_open;
 use onecopy_wire::BLOCK_SIZE;
 use onecopy_wire::map::{Share, Volume};
 
+pub use self::show::date;
 use crate::global::Global;
 use crate::output::{confirm, size};
 use crate::snapshot;
@@ -44,6 +50,14 @@ struct Batch {
 impl Batch {
     fn iter(&self) -> impl Iterator<Item = (u64, &[u8])> {
         self.blocks.iter().copied().zip(self.bytes.chunks(BLOCK_SIZE))
+    }
+
+    fn retain(&mut self, is_wanted: impl Fn(u64) -> bool) {
+        if !self.blocks.iter().copied().all(&is_wanted) {
+            let wanted = self.iter().filter(|it| is_wanted(it.0));
+            let (blocks, bytes): (_, Vec<_>) = wanted.unzip();
+            *self = Self { blocks, bytes: bytes.concat() };
+        }
     }
 
     /// The block after the last.
@@ -144,14 +158,25 @@ pub enum Command {
         #[arg(long, short)]
         yes: bool,
     },
-    /// Copy a volume to a backup of one moment. It fails if something writes meanwhile
+    /// Copy a volume to a backup of one moment, or copy only its changes since another backup
     Export(export::Options),
-    /// Make a new volume from a backup or a raw image. Nothing can open it until it is whole
+    /// Make a new volume from a backup and its increments, or from a raw image
     Import(import::Options),
     /// Check every byte of a backup, as an import would. Needs no cluster
     VerifyBackup {
         /// A file, a pipe or a device; or - for standard input
         image: PathBuf,
+        /// That backup's increments, oldest first
+        increments: Vec<PathBuf>,
+    },
+    /// Keep a replica of a volume in another cluster. Each round sends only the changes
+    Replicate(replicate::Options),
+    /// Open a replica as of its last whole moment. To finish an interrupted promotion, run it again
+    Promote {
+        /// The replica
+        name: String,
+        #[command(flatten)]
+        flags: rollback::Flags,
     },
     /// Delete a volume and its data
     Delete {
@@ -195,8 +220,8 @@ impl CompressionFlags {
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
-    if let Command::VerifyBackup { image } = &command {
-        return verify::run(image, global);
+    if let Command::VerifyBackup { image, increments } = &command {
+        return verify::run(image, increments, global);
     }
     let file = global.cluster_file()?;
     let control = Control::new(&file);
@@ -208,6 +233,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         }
         Command::Export(options) => return export::run(&options, &file, global),
         Command::Import(options) => return import::run(&options, &file, global),
+        Command::Replicate(options) => return replicate::run(&options, global),
+        Command::Promote { name, flags } => return rollback::promote(&file, &name, &flags, global),
         Command::VerifyBackup { .. } => unreachable!("it has run without a cluster"),
         Command::Create { name, blocks, compression } => {
             ("created", compression.apply(&control, control.create_volume(&name, blocks)?)?)
@@ -240,7 +267,9 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             ("resized", shrink::finish(&file, &control, resized)?)
         }
         Command::Detach { name, take_over } => {
-            ("detached", detach(&file, control.volume(&name)?, take_over)?)
+            let volume = control.volume(&name)?;
+            check_open(&control.volumes()?, volume.id)?;
+            ("detached", detach(&file, volume, take_over)?)
         }
         Command::ForgetClients { name, yes } => {
             let volume = control.volume(&name)?;
@@ -279,6 +308,22 @@ fn detach(file: &ClusterFile, volume: Volume, take_over: bool) -> Result<Volume>
         EngineVolume::open_by_id(file, volume.id, options)?.detach()?;
     }
     Ok(Volume { attachment: None, ..volume })
+}
+
+fn chunks(mut blocks: impl Iterator<Item = u64>, size: usize) -> impl Iterator<Item = Vec<u64>> {
+    iter::from_fn(move || {
+        Some(Vec::from_iter(blocks.by_ref().take(size))).filter(|it| !it.is_empty())
+    })
+}
+
+/// Each block with its bytes, unless it is lost. Scans leave every cached copy where it is.
+fn scan(volume: &onecopy_client::Volume, blocks: &[u64]) -> Result<Vec<(u64, Option<Page>)>> {
+    let answers = volume.batch(blocks.iter().copied().map(Request::Scan));
+    let pages = blocks.iter().zip(answers).map(|(&block, answer)| match answer {
+        Err(Error::Failed { cause: Failure::Corrupt, .. }) => Ok((block, None)),
+        answer => Ok((block, Some(answer?.into_page().expect("a scan gives a page")))),
+    });
+    pages.collect()
 }
 
 /// Counts the bytes of so many blocks, if standard error is a terminal.

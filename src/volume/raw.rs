@@ -39,7 +39,7 @@ impl Reader {
             "a raw image that is cut short looks whole, and a backup with a damaged header looks \
              raw; if this is raw, give the image's size with --size, as its source had it",
         )?;
-        let Source { input, peeked, opened, is_named } = source;
+        let Source { input, peeked, opened, is_named, .. } = source;
         let skips_holes = is_named && opened.is_file();
         let reader =
             Self { input, peeked, opened, skips_holes, position: 0, stated_size, is_declared };

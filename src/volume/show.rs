@@ -1,5 +1,7 @@
 //! Volumes as the `volume` commands print them.
 
+use std::time::{Duration, SystemTime};
+
 use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use onecopy_cluster::Refusal;
@@ -41,6 +43,10 @@ struct Listed {
     hit_share: Option<f64>,
     /// The snapshot that it is a clone of, until it is flattened.
     parent: Option<String>,
+    /// Why nothing can open it: "replica" or "rolling back".
+    closed: Option<&'static str>,
+    /// The moment that a promotion would give a replica.
+    replicated_at: Option<String>,
 }
 
 /// The result of an export or an import.
@@ -71,11 +77,23 @@ pub fn list(all: &Volumes, uses: &VolumeUses, global: &Global) -> Result<()> {
         let note = |holds, text| if holds { text } else { "" };
         let (blocks, cache) = (volume.usable_blocks(), victim_cache(volume));
         let size = size(blocks) + note(volume.shrinking, " (shrinking)");
-        let Listed { used, reads_per_s, writes_per_s, hit_share, parent, .. } =
-            Listed::of(all, volume, uses);
+        let Listed {
+            used,
+            reads_per_s,
+            writes_per_s,
+            hit_share,
+            parent,
+            closed,
+            replicated_at,
+            ..
+        } = Listed::of(all, volume, uses);
         let name = volume.name.clone()
             + &parent.map_or(String::new(), |it| format!(" (clone of {it})"))
-            + note(volume.attachment.is_some(), " (attached)")
+            + &match (closed, replicated_at) {
+                (Some(why), Some(moment)) => format!(" ({why} as of {moment})"),
+                (Some(why), None) => format!(" ({why})"),
+                (None, _) => note(volume.attachment.is_some(), " (attached)").into(),
+            }
             + note(volume.importing, " (importing)");
         let [reads, writes] = [reads_per_s, writes_per_s].map(|rate| rate.to_string());
         let (used, hits) = (or_dash(used.map(ByteSize)), or_dash(hit_share.map(percent)));
@@ -98,12 +116,21 @@ pub fn list(all: &Volumes, uses: &VolumeUses, global: &Global) -> Result<()> {
 
 /// Says which backup this is, since an older one passes every check too.
 pub fn origin(header: &Header) -> String {
-    let kind = if header.fuzzy { "fuzzy backup" } else { "backup" };
+    let kind = match header {
+        Header { base: Some(_), .. } => "an increment",
+        Header { fuzzy: true, .. } => "a fuzzy backup",
+        _ => "a backup",
+    };
     format!(
-        "a {kind} of {}, taken at {}",
+        "{kind} of {}, taken at {}",
         header.volume.escape_debug(),
         header.taken_at.escape_debug()
     )
+}
+
+pub fn date(unix_seconds: u64) -> String {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(unix_seconds);
+    humantime::format_rfc3339_seconds(time).to_string()
 }
 
 pub fn contents(blocks: u64, data_blocks: u64, lost_blocks: &[u64]) -> String {
@@ -155,6 +182,8 @@ impl Row {
 
 impl Listed {
     fn of(all: &Volumes, volume: &Volume, uses: &VolumeUses) -> Self {
+        let closure = all.closure(volume.id);
+        let has_moment = closure.is_some_and(|it| it.is_replica && it.snapshot.is_some());
         let VolumeUse { blocks, total, rate } =
             uses.by_id.get(&volume.id).copied().unwrap_or_default();
         Self {
@@ -164,6 +193,11 @@ impl Listed {
             writes_per_s: rate.writes,
             hit_share: rate.hit_share().or(total.hit_share()),
             parent: all.ancestors(volume.id).next().and_then(|it| all.name_of(it.snapshot)),
+            closed: closure.map(|it| if it.is_replica { "replica" } else { "rolling back" }),
+            replicated_at: all
+                .pairing(volume.id)
+                .filter(|_| has_moment)
+                .map(|it| date(it.taken_at)),
         }
     }
 }

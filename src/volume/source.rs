@@ -2,18 +2,31 @@
 
 use std::fs::{File, Metadata};
 use std::io::{self, BufReader, Chain, Cursor, IsTerminal, Read};
+use std::iter;
 use std::os::fd::AsFd;
 use std::os::unix::fs::FileTypeExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use onecopy_wire::rewrite::Base;
+use roaring::RoaringTreemap;
 
-use super::backup::{self, MAGIC};
+use super::backup::{self, Ending, Header, MAGIC};
 
 /// More than any export writes at once.
 const LONGEST_RECORD: usize = 8 << 20;
 
-pub type Backup = backup::Reader<Chain<Cursor<Vec<u8>>, BufReader<File>>>;
+type Input = Chain<Cursor<Vec<u8>>, BufReader<File>>;
+pub type Backups = backup::Chain<Input>;
+
+/// The backup that an increment follows.
+pub struct Earlier {
+    pub name: String,
+    pub id: String,
+    pub header: Header,
+    pub moment: Base,
+    pub lost_blocks: RoaringTreemap,
+}
 
 pub struct Source {
     /// It buffers nothing of a regular file, whose holes are skipped by seeking.
@@ -22,6 +35,8 @@ pub struct Source {
     pub peeked: Vec<u8>,
     pub opened: Metadata,
     pub is_named: bool,
+    /// What messages call it.
+    pub name: String,
 }
 
 impl Source {
@@ -47,7 +62,8 @@ impl Source {
         let mut input =
             BufReader::with_capacity(if opened.is_file() { 0 } else { LONGEST_RECORD }, input);
         (&mut input).take(MAGIC.len() as u64).read_to_end(&mut peeked)?;
-        Ok(Self { input, peeked, opened, is_named })
+        let name = if is_named { format!("{path:?}") } else { "standard input".into() };
+        Ok(Self { input, peeked, opened, is_named, name })
     }
 
     pub fn begins_as_backup(&self) -> bool {
@@ -58,8 +74,41 @@ impl Source {
         self.opened.file_type().is_block_device()
     }
 
-    pub fn into_backup(self) -> Result<Backup> {
+    /// It and the `increments` that follow it.
+    pub fn into_backups(self, increments: &[PathBuf]) -> Result<Backups> {
+        let stdins = increments.iter().filter(|it| *it == Path::new("-")).count();
+        ensure!(stdins <= self.is_named.into(), "standard input can hold only one of them");
+        let sources = iter::once(Ok(self)).chain(increments.iter().map(|it| Self::open(it)));
+        let named =
+            |source: Result<Self>| source.and_then(|it| Ok((it.name.clone(), it.into_backup()?)));
+        backup::Chain::new(sources.map(named).collect::<Result<_>>()?)
+    }
+
+    /// What an increment of it needs. Of a file, it reads only the two ends.
+    pub fn into_earlier(self) -> Result<Earlier> {
+        let is_file = self.is_named && self.opened.is_file();
+        let (name, file) = (self.name.clone(), self.input.get_ref().try_clone()?);
+        let mut backup = self.into_backup()?;
+        if is_file {
+            backup.skip_data(&file)?;
+        }
+        while backup.next_batch().with_context(|| format!("in {name}"))?.is_some() {}
+        let (id, header) = (backup.id(), backup.header().clone());
+        let Ending { lost_blocks, moment, .. } = backup.into_ending();
+        let moment = moment.with_context(|| {
+            format!("{name} was not made from a sound snapshot, so nothing can follow it; make a full backup")
+        })?;
+        Ok(Earlier { name, id, header, moment, lost_blocks })
+    }
+
+    fn into_backup(self) -> Result<backup::Reader<Input>> {
+        let name = self.name.clone();
+        ensure!(
+            self.begins_as_backup(),
+            "{name} is no backup, or its header is damaged; a raw image has nothing to verify it by"
+        );
         let is_device = self.is_block_device() || self.opened.file_type().is_char_device();
         backup::Reader::new(Cursor::new(self.peeked).chain(self.input), is_device)
+            .with_context(|| format!("in {name}"))
     }
 }

@@ -42,12 +42,22 @@ impl Stream {
     }
 
     /// Makes the image whole and durable.
-    pub fn finish(mut self) -> io::Result<()> {
+    pub fn finish(self) -> io::Result<()> {
+        self.finish_with(write_file_marks)
+    }
+
+    fn finish_with(mut self, mut mark: impl FnMut(&File, i32) -> io::Result<()>) -> io::Result<()> {
+        let mut sync = |it: &Self, file_marks| match it.kind {
+            kind if kind.is_char_device() => mark(&it.out, file_marks),
+            kind if kind.is_file() || kind.is_block_device() => it.out.sync_all(),
+            _ => Ok(()),
+        };
         self.send_all_but_a_byte()?;
         // The last byte makes it look whole, so it must not reach the medium before the rest.
-        self.sync()?;
+        sync(&self, 0)?;
         self.out.write_all(&self.unsent)?;
-        self.sync()?;
+        // Linux closes a tape with a file mark only if a write was the last thing that it did.
+        sync(&self, 1)?;
         match fs::canonicalize(link_to(&self.out)) {
             Ok(path) if path.is_file() => sync_parent(&path),
             _ => Ok(()),
@@ -91,14 +101,6 @@ impl Stream {
         }
         out.write_all(bytes)
     }
-
-    fn sync(&self) -> io::Result<()> {
-        if self.kind.is_char_device() {
-            return flush_tape(&self.out);
-        }
-        let is_stored = self.kind.is_file() || self.kind.is_block_device();
-        if is_stored { self.out.sync_all() } else { Ok(()) }
-    }
 }
 
 impl Drop for Stream {
@@ -109,9 +111,9 @@ impl Drop for Stream {
     }
 }
 
-/// Writing no file marks makes a drive empty its buffer. It would otherwise report its last errors
+/// Even a count of zero makes a drive empty its buffer. It would otherwise report its last errors
 /// only to whoever closes it last, which may be the shell.
-fn flush_tape(device: &File) -> io::Result<()> {
+fn write_file_marks(device: &File, count: i32) -> io::Result<()> {
     /// `struct mtop` of st(4).
     #[repr(C)]
     struct Operation {
@@ -120,7 +122,7 @@ fn flush_tape(device: &File) -> io::Result<()> {
     }
     const MTIOCTOP: Opcode = opcode::write::<Operation>(b'm', 1);
     const MTWEOF: i16 = 5;
-    let operation = Operation { code: MTWEOF, count: 0 };
+    let operation = Operation { code: MTWEOF, count };
     // SAFETY: `MTIOCTOP` only reads such a struct.
     match unsafe { ioctl(device, Setter::<MTIOCTOP, _>::new(operation)) } {
         // It is no tape.
@@ -135,4 +137,23 @@ fn send_record(socket: &File, mut page: &[u8]) -> io::Result<()> {
         page = &page[retry_on_intr(|| send(socket, page, SendFlags::EOR))?..];
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tape_gets_one_file_mark_and_only_at_the_end() {
+        let mut stream = Stream::new(File::create("/dev/null").unwrap()).unwrap();
+        stream.push(&ZERO_BLOCK).unwrap();
+        let mut counts = Vec::new();
+        stream
+            .finish_with(|_, count| {
+                counts.push(count);
+                Ok(())
+            })
+            .unwrap();
+        assert_eq!(counts, [0, 1]);
+    }
 }

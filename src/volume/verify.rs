@@ -1,8 +1,8 @@
 //! `volume verify-backup`: makes all of an import's checks, with no cluster.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use onecopy_wire::BLOCK_SIZE;
 use serde::Serialize;
 
@@ -21,13 +21,11 @@ struct Verified {
     lost_blocks: Vec<u64>,
 }
 
-pub fn run(path: &Path, global: &Global) -> Result<()> {
-    let source = Source::open(path)?;
-    ensure!(
-        source.begins_as_backup(),
-        "{path:?} is no backup, or its header is damaged; a raw image has nothing to verify it by"
-    );
-    let mut backup = source.into_backup()?;
+pub fn run(path: &Path, increments: &[PathBuf], global: &Global) -> Result<()> {
+    let mut backup = Source::open(path)?.into_backups(increments)?;
+    if !increments.is_empty() {
+        backup.ensure_full()?;
+    }
     let header = backup.header().clone();
     let (progress, mut data_blocks) = (progress(Some(header.blocks))?, 0);
     while let Some(batch) = backup.next_batch()? {

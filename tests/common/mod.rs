@@ -92,6 +92,14 @@ impl TestCluster {
         Onecopy::of(self.binary(), line).cluster(self.file_path())
     }
 
+    /// The same with a credential that may only read the volume `db`, and so takes no snapshot.
+    pub fn as_reader(&self, line: &str) -> Onecopy {
+        let issued = self.onecopy("credential issue node reader --volumes db --read-only").json();
+        let mut call = self.onecopy(line);
+        call.command.env("ONECOPY_CREDENTIAL", issued["file"].as_str().unwrap());
+        call
+    }
+
     /// Starts a process that the cluster's launcher does not know, and logs beside the others.
     pub fn start_by_hand(&self, role: &str, id: u32, file: &Path) -> Process {
         let data = self.dir().join(format!("{role}-{id}"));

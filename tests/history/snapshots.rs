@@ -27,6 +27,7 @@ fn with_outdated_backup() -> TestCluster {
     cluster.onecopy("snapshot delete v@2 --yes").ok();
     cluster.onecopy("snapshot create v@3").ok();
     write(&cluster, "v", 4);
+    cluster.onecopy("volume export v").arg(cluster.dir().join("earlier")).ok();
     cluster.settle();
     lose_coordinators(&mut cluster);
     cluster
@@ -38,6 +39,10 @@ fn a_restore_keeps_the_snapshots_that_the_servers_knew_of() {
     let backup = backup(&cluster);
     restore_from(&mut cluster, &backup);
     assert_eq!(states(&cluster), ["v@1 ready", "v@3 ready"]);
+    cluster
+        .onecopy("volume export v - --since")
+        .arg(cluster.dir().join("earlier"))
+        .fails("restored");
     [("v@1", 1), ("v@3", 3), ("v", 4)]
         .into_iter()
         .for_each(|(name, round)| expect(&cluster, name, round));
@@ -61,6 +66,8 @@ fn without_their_records_it_doubts_the_backups_and_makes_no_volume_of_a_later_on
 fn an_accepted_loss_leaves_only_a_salvage_of_earlier_snapshots() {
     let mut cluster = filled(TestCluster::start(2));
     cluster.onecopy("snapshot create v@before").ok();
+    let earlier = cluster.dir().join("earlier");
+    cluster.onecopy("volume export v").arg(&earlier).ok();
     let_disks_note_their_commits();
     cluster.kill(server(1));
     fill(&cluster.client(0).volume("v").unwrap(), BLOCKS, 2, Placement::Uncached);
@@ -72,6 +79,9 @@ fn an_accepted_loss_leaves_only_a_salvage_of_earlier_snapshots() {
 
     assert_eq!(states(&cluster), ["v@before doubtful"]);
     cluster.onecopy("read v@before 0").fails("--salvage");
+    cluster.onecopy("volume export v - --since").arg(&earlier).fails("a loss has been accepted");
+    cluster.onecopy("snapshot rollback v@before --yes").fails("--salvage");
+    cluster.onecopy("snapshot rollback v@before --yes --salvage").fails("is open, but");
     let image = cluster.dir().join("image");
     cluster.onecopy("volume export v@before").arg(&image).fails("--salvage");
     cluster.onecopy("volume export --salvage v@before").arg(&image).fails("no single moment");

@@ -158,6 +158,18 @@ fn each_volume_has_its_name_and_its_own_waits() {
 }
 
 #[test]
+fn a_replicas_lag_rises_between_its_rounds() {
+    let (source, mut cluster) = (TestCluster::start(2), TestCluster::start(2));
+    require_token(&mut cluster);
+    source.onecopy("volume create db --size 1MiB").ok();
+    let replicate = source.onecopy("volume replicate db --every 1h --to").arg(cluster.file_path());
+    let _rounds = onecopy_launch::Process(replicate.spawn());
+    let figure = |name| total(&cluster, name, "name=\"db\"");
+    eventually("it has a limit", || figure("replica_lag_limit_seconds") == 7260.0);
+    eventually("it lags", || figure("replica_lag_seconds") >= 2.0);
+}
+
+#[test]
 fn a_process_without_coordinators_is_live_but_not_ready() {
     let mut cluster = TestCluster::start(2);
     let all = targets(&cluster);

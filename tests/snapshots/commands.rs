@@ -61,7 +61,7 @@ fn a_volume_that_an_engine_has_attached_is_exported_from_a_snapshot() {
     let engine = EngineVolume::open(cluster.file(), "db", EngineOptions::default()).unwrap();
     cluster.onecopy("snapshot create db@a").ok();
     engine.write(7, &pattern(7, 1), Placement::Uncached).unwrap();
-    cluster.onecopy("volume export --raw db -").fails("attached");
+    cluster.as_reader("volume export --raw db -").fails("attached");
     let exported = cluster.onecopy("volume export --raw db@a -").bytes();
     assert!(exported[..256 * BLOCK_SIZE] == image(BLOCKS, 0));
 }

@@ -66,7 +66,7 @@ fn an_interrupted_deletion_shows_what_is_left_and_is_finished_through_a_failover
 }
 
 /// Writes new blocks of another volume until not one more fits.
-fn fill_disks(cluster: &TestCluster) {
+pub fn fill_disks(cluster: &TestCluster) {
     cluster.onecopy("volume create filler --size 1GiB").ok();
     for id in 0..2 {
         let pid = Pid::from_raw(cluster.pid(server(id)).unwrap() as i32);

@@ -2,10 +2,15 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+#[path = "../common/detour.rs"]
+mod detour;
 
 mod commands;
 mod deletions;
+mod increments;
 mod moments;
+mod replicas;
+mod rollbacks;
 mod timings;
 mod upkeep;
 
@@ -29,6 +34,11 @@ fn filled(servers: u32) -> (TestCluster, Volume) {
 #[track_caller]
 fn expect(cluster: &TestCluster, name: &str, blocks: Range<u64>, round: u32) {
     assert_holds(&cluster.client(0).volume(name).unwrap(), blocks, round);
+}
+
+/// The bytes of a volume or a snapshot.
+fn raw(cluster: &TestCluster, name: &str) -> Vec<u8> {
+    cluster.onecopy(&format!("volume export --raw {name} -")).bytes()
 }
 
 /// Each snapshot's name, state, and space in blocks.

@@ -20,6 +20,11 @@ fn backup(cluster: &TestCluster) -> Vec<u8> {
     cluster.onecopy("volume export db -").bytes()
 }
 
+/// An empty volume's header and end mark. With one more byte, that is a whole block.
+fn two_pages(cluster: &TestCluster) -> Vec<u8> {
+    cluster.as_reader("volume export db -").bytes()
+}
+
 #[track_caller]
 fn assert_no_volume_from(cluster: &TestCluster, path: &Path, input: &[u8], cause: &str) {
     for line in ["volume import copy", "volume import copy --size 32MiB", "volume verify-backup"] {
@@ -105,7 +110,7 @@ fn one_that_has_lost_its_header_does_not_pass_for_a_raw_image() {
 fn nor_does_one_that_a_shell_has_printed_a_line_before() {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 1MiB").ok();
-    let bytes = [&b"\n"[..], &cluster.onecopy("volume export db -").bytes()].concat();
+    let bytes = [&b"\n"[..], &two_pages(&cluster)].concat();
     assert!(bytes.len().is_multiple_of(2 * PAGE));
     let path = cluster.dir().join("backup");
     fs::write(&path, bytes).unwrap();
@@ -131,8 +136,8 @@ fn an_export_that_is_killed_or_overtaken_by_a_write_leaves_no_end_mark() {
     let cluster = TestCluster::start(2);
     let volume = filled(&cluster);
     for is_killed in [true, false] {
-        let (mut export, mut bytes) =
-            (cluster.onecopy("volume export db -").spawn(), vec![0; 8192]);
+        let call = if is_killed { TestCluster::onecopy } else { TestCluster::as_reader };
+        let (mut export, mut bytes) = (call(&cluster, "volume export db -").spawn(), vec![0; 8192]);
         export.stdout.as_mut().unwrap().read_exact(&mut bytes).unwrap();
         match is_killed {
             true => export.kill().unwrap(),
@@ -148,7 +153,7 @@ fn an_export_that_is_killed_or_overtaken_by_a_write_leaves_no_end_mark() {
 fn a_raw_image_may_hold_a_backup() {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 1MiB").ok();
-    let (inner, path) = ([backup(&cluster), vec![0]].concat(), cluster.dir().join("image"));
+    let (inner, path) = ([two_pages(&cluster), vec![0]].concat(), cluster.dir().join("image"));
     let further_in = [image(0..1, 0), inner.clone()].concat();
     fs::write(&path, &further_in).unwrap();
     assert!(import_whole(&cluster, "further", &path).json()["backup"].is_null());

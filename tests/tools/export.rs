@@ -16,13 +16,13 @@ use crate::{WRITTEN, assert_fails, filled, image};
 
 const SIZE: usize = 32 << 20;
 
-/// Exports `db` to a pipe, which is not read from while `meanwhile` runs.
+/// Exports `db` with no snapshot to a pipe, which is not read from while `meanwhile` runs.
 fn export(
     cluster: &mut TestCluster,
     flags: &str,
     meanwhile: impl FnOnce(&mut TestCluster, &Child),
 ) -> Output {
-    let mut export = cluster.onecopy(&format!("volume export db - --raw {flags}")).spawn();
+    let mut export = cluster.as_reader(&format!("volume export db - --raw {flags}")).spawn();
     let mut first = [0; BLOCK_SIZE];
     export.stdout.as_mut().unwrap().read_exact(&mut first).unwrap();
     meanwhile(cluster, &export);
@@ -100,7 +100,7 @@ fn a_shrink_an_engine_or_a_deletion_fails_it() {
         EngineVolume::open(cluster.file(), "db", options).unwrap().close();
     });
     assert_cut_short(&attached, "attached");
-    cluster.onecopy("volume export db -").fails("attached");
+    cluster.as_reader("volume export db -").fails("attached");
     cluster.onecopy("volume detach db").ok();
 
     volume.discard_range(400..WRITTEN.end).unwrap();

@@ -137,6 +137,7 @@ impl Sim {
             self.edit_snapshot(id, edit(id))?;
         }
         taking.ids.retain(|&id| self.map().volumes.blocks_of(id).is_some());
+        self.check_changes()?;
         self.world.coverage.note(Path::NamedSnapshot, !taking.ids.is_empty());
         self.note_named(&taking.ids, taking.began)
     }
@@ -264,6 +265,7 @@ impl Sim {
                 self.read_clones()?;
             }
         }
+        self.check_changes()?;
         self.check_moments()
     }
 

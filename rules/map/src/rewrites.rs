@@ -23,11 +23,11 @@ pub enum RewriteEdit {
     Promote,
     /// Makes a replica of an unfinished import, or of a volume whose present state this snapshot
     /// has. Of a replica of the same source, it changes only the node.
-    Follow(Pairing, Option<VolumeId>),
+    Follow(Box<Pairing>, Option<VolumeId>),
     /// Gives it this many blocks, as [`VolumeEdit::Resize`] does.
     Refit(u64),
     /// This snapshot of a replica is its last whole moment.
-    Receive(Pairing, VolumeId),
+    Receive(Box<Pairing>, VolumeId),
 }
 
 impl MapState {
@@ -124,7 +124,7 @@ fn step(
             closed(true, it.snapshot)
         }
         (RewriteEdit::Follow(new, None), None) if volume.importing => {
-            (volume.importing, pairing) = (false, Some(new.clone()));
+            (volume.importing, pairing) = (false, Some(*new.clone()));
             closed(true, None)
         }
         (&RewriteEdit::Follow(ref new, Some(present)), None) if is_attached => {
@@ -134,7 +134,7 @@ fn step(
             {
                 return Err(Refusal::NoReplica(name));
             }
-            pairing = Some(new.clone());
+            pairing = Some(*new.clone());
             closed(true, Some(checked(present, false)?))
         }
         (&RewriteEdit::Refit(blocks), Some(it)) if is_own => {
@@ -143,7 +143,7 @@ fn step(
             it
         }
         (&RewriteEdit::Receive(ref new, moment), Some(it)) if is_own && it.is_replica => {
-            pairing = Some(new.clone());
+            pairing = Some(*new.clone());
             closed(true, Some(checked(moment, false)?))
         }
         _ => return Err(Refusal::Attached(name)),

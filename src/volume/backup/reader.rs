@@ -1,12 +1,16 @@
 //! Reads a backup in one pass, and hands out no block before it has checked it.
 
-use std::io::{ErrorKind, Read};
+use std::fs::File;
+use std::io::{ErrorKind, Read, Seek, SeekFrom};
+use std::os::unix::fs::FileExt;
 
 use anyhow::{Context, Result, bail, ensure};
+use onecopy_wire::rewrite::Base;
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, checksum};
+use roaring::RoaringTreemap;
 
 use super::record::{
-    BackupId, Extent, FILLER, Header, RECORD_BLOCKS, RECORD_BYTES, Record, malformed,
+    BackupId, Ending, Extent, FILLER, Header, PAGE, RECORD_BLOCKS, RECORD_BYTES, Record, malformed,
 };
 use crate::volume::{BATCH, Batch};
 
@@ -17,7 +21,7 @@ pub struct Reader<R> {
     offset: u64,
     /// No later record may have data for a block before this one.
     next_block: u64,
-    lost_blocks: Vec<u64>,
+    ending: Ending,
     /// A device goes on past the end mark, with whatever it held before.
     is_on_device: bool,
     has_ended: bool,
@@ -30,31 +34,36 @@ impl<R: Read> Reader<R> {
             bail!(malformed(0));
         };
         ensure!((1..=BlockAddr::MAX_BLOCKS).contains(&header.blocks), malformed(0));
-        ensure!(
-            header.base.is_none(),
-            "the backup has only the changes since another; use the release that made it"
-        );
-        let (next_block, lost_blocks) = (0, Vec::new());
-        Ok(Self {
-            input,
-            id,
-            header,
-            offset,
-            next_block,
-            lost_blocks,
-            is_on_device,
-            has_ended: false,
-        })
+        let (next_block, ending) = (0, Ending::default());
+        Ok(Self { input, id, header, offset, next_block, ending, is_on_device, has_ended: false })
     }
 
     pub fn header(&self) -> &Header {
         &self.header
     }
 
-    /// At the end: the blocks that the export could not read.
-    pub fn into_lost_blocks(self) -> Vec<u64> {
-        assert!(self.has_ended, "lost blocks are listed last");
-        self.lost_blocks
+    /// As an increment names it.
+    pub fn id(&self) -> String {
+        self.id.iter().map(|byte| format!("{byte:02x}")).collect()
+    }
+
+    pub fn into_ending(self) -> Ending {
+        assert!(self.has_ended, "it is whole only at the end mark");
+        self.ending
+    }
+
+    /// Passes over the data of a backup that is all of `file`, which has the input's position.
+    pub fn skip_data(&mut self, mut file: &File) -> Result<()> {
+        let (page, mut bytes) = (PAGE as u64, [0; RECORD_BYTES]);
+        let mut first = (file.metadata()?.len() / page * page).max(page);
+        while first > page && file.read_exact_at(&mut bytes, first - page).is_ok() {
+            match Record::decode(&bytes, first - page) {
+                Ok((id, Record::Lost { .. } | Record::Moment(_))) if id == self.id => first -= page,
+                _ => break,
+            }
+        }
+        self.offset = file.seek(SeekFrom::Start(first))?;
+        Ok(())
     }
 
     /// `None` only once the whole backup has passed.
@@ -75,14 +84,20 @@ impl<R: Read> Reader<R> {
         );
         let list =
             |extents, first| blocks(extents, first, end_block).with_context(|| malformed(start));
+        let add = |all: &mut RoaringTreemap, extents| {
+            list(extents, all.max().map_or(0, |last| last + 1)).map(|more| all.extend(more))
+        };
         match record {
             Record::Header(_) => bail!(malformed(start)),
             Record::Data { extents, checksum } => {
                 self.add_data(batch, &list(extents, self.next_block)?, checksum)
             }
-            Record::Lost { extents } => {
-                let first = self.lost_blocks.last().map_or(0, |last| last + 1);
-                list(extents, first).map(|lost| self.lost_blocks.extend(lost))
+            Record::Zeros { extents } => add(&mut self.ending.zeros, extents),
+            Record::Lost { extents } => add(&mut self.ending.lost_blocks, extents),
+            Record::Moment(part) => {
+                let whole = self.ending.moment.get_or_insert(Base { cuts: Vec::new(), ..part });
+                whole.cuts.extend(part.cuts);
+                Ok(())
             }
             Record::End => self.end(),
         }

@@ -4,12 +4,14 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use onecopy_wire::checksum;
+use onecopy_wire::rewrite::Base;
+use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
 pub const MAGIC: &[u8] = b"1copyBAK";
 const FORMAT: u32 = 1;
 /// Records and blocks begin at multiples of this.
-const PAGE: usize = 4096;
+pub const PAGE: usize = 4096;
 /// A byte short of a page, so that no backup has the length of a raw image.
 pub const RECORD_BYTES: usize = PAGE - 1;
 /// Fills the page of every record but the last.
@@ -38,6 +40,20 @@ pub enum Record {
         extents: Vec<Extent>,
     },
     End,
+    /// Blocks of an increment that have no data any more. Since version 7.
+    Zeros {
+        extents: Vec<Extent>,
+    },
+    /// With the next of its cuts. It is stored as a [`Rider`]. Since version 7.
+    #[serde(skip)]
+    Moment(Base),
+}
+
+/// To earlier releases it is a list of no lost block, so they can import a full backup that has it.
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Rider {
+    Lost { extents: [Extent; 0], moment: Base },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,8 +65,25 @@ pub struct Header {
     pub fuzzy: bool,
     /// Reserved for the snapshot that was exported.
     pub snapshot: Option<String>,
-    /// Reserved for the snapshot that has the blocks which this backup leaves out.
+    /// In an increment, the id of the backup that has the blocks which it leaves out.
     pub base: Option<String>,
+}
+
+/// What a backup has after its data.
+#[derive(Default)]
+pub struct Ending {
+    pub zeros: RoaringTreemap,
+    pub lost_blocks: RoaringTreemap,
+    /// From which an increment can follow it.
+    pub moment: Option<Base>,
+}
+
+impl Header {
+    /// As far as the names tell.
+    pub fn is_of_same_volume(&self, other: &Self) -> bool {
+        let [own, its] = [self, other].map(|it| (&it.cluster, it.volume.split('@').next()));
+        own == its
+    }
 }
 
 /// A first block, and the block after the last.
@@ -61,7 +94,13 @@ impl Record {
     pub fn encode(&self, id: BackupId, offset: u64) -> Vec<u8> {
         let mut bytes =
             [MAGIC, &[0; 8], &FORMAT.to_le_bytes(), &id, &offset.to_le_bytes()].concat();
-        serde_json::to_writer(&mut bytes, self).expect("a record is plain data");
+        let written = match self {
+            Self::Moment(it) => {
+                serde_json::to_writer(&mut bytes, &Rider::Lost { extents: [], moment: it.clone() })
+            }
+            _ => serde_json::to_writer(&mut bytes, self),
+        };
+        written.expect("a record is plain data");
         assert!(bytes.len() <= RECORD_BYTES, "a record fits its page");
         bytes.resize(RECORD_BYTES, b' ');
         let sum = own_checksum(&bytes);
@@ -83,7 +122,10 @@ impl Record {
             is_placed_at(bytes, offset),
             "the backup's parts are out of order at byte {offset}; use another copy"
         );
-        let record = serde_json::from_slice(&bytes[OFFSET_AT.end..]);
+        let json = &bytes[OFFSET_AT.end..];
+        let rider =
+            serde_json::from_slice(json).map(|Rider::Lost { moment, .. }| Self::Moment(moment));
+        let record = rider.or_else(|_| serde_json::from_slice(json));
         Ok((bytes[ID_AT].try_into()?, record.with_context(|| malformed(offset))?))
     }
 }

@@ -1,8 +1,12 @@
+use std::collections::BTreeMap;
+use std::io::Write;
+
 use anyhow::Result;
-use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, checksum};
+use onecopy_wire::rewrite::Base;
+use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, Version, VolumeId, checksum};
 
 use super::record::{Extent, FILLER, RECORD_BLOCKS, RECORD_BYTES, Record};
-use super::{Header, Reader, Writer, find_record};
+use super::{Chain, Ending, Header, Reader, Writer, find_record};
 
 const PAGE: usize = RECORD_BYTES + 1;
 /// The bytes of a full record with its blocks.
@@ -19,7 +23,7 @@ fn page(block: u64) -> Block {
 fn backup(blocks: impl IntoIterator<Item = u64>, lost: &[u64]) -> Vec<u8> {
     let mut writer = Writer::new(Vec::new(), header()).unwrap();
     blocks.into_iter().for_each(|block| writer.put(block, &page(block)).unwrap());
-    writer.finish(lost).unwrap()
+    writer.finish(&Ending { lost_blocks: lost.iter().collect(), ..Ending::default() }).unwrap()
 }
 
 /// The blocks with data, and the lost ones.
@@ -29,7 +33,7 @@ fn read(bytes: &[u8], is_on_device: bool) -> Result<(Vec<u64>, Vec<u64>)> {
         assert!(batch.iter().all(|(block, bytes)| bytes == page(block)));
         blocks.extend(batch.blocks);
     }
-    Ok((blocks, reader.into_lost_blocks()))
+    Ok((blocks, reader.into_ending().lost_blocks.iter().collect()))
 }
 
 #[track_caller]
@@ -105,7 +109,6 @@ fn intact_records_that_make_no_sense_are_refused() {
         assert_refused(&[first(header()), second, FILLER.into()].concat(), "no export writes");
     }
     assert_refused(&first(Header { blocks: u64::MAX, ..header() }), "no export writes");
-    assert_refused(&first(Header { base: Some("monday".into()), ..header() }), "only the changes");
 }
 
 #[test]
@@ -123,4 +126,73 @@ fn a_record_is_found_only_at_its_own_offset() {
     assert_eq!(find_record(&bytes, BLOCK_SIZE as u64), None);
     bytes[..STRIDE].fill(0);
     assert_eq!(find_record(&bytes, 0), Some((PAGE + STRIDE) as u64));
+}
+
+#[test]
+fn the_cuts_of_many_shards_and_the_lost_blocks_are_found_from_the_end_of_a_file() {
+    let cuts = (0..1000).map(|shard| Version(u64::MAX - shard)).collect();
+    let moment = Base { volume: VolumeId::MAX, mark: Default::default(), losses: u64::MAX, cuts };
+    for blocks in [0, 1, 200] {
+        let mut writer = Writer::new(tempfile::tempfile().unwrap(), header()).unwrap();
+        (0..blocks).for_each(|block| writer.put(block, &page(block)).unwrap());
+        let (zeros, lost_blocks) = ((300..600).collect(), (700..1000).collect());
+        let ending = Ending { zeros, lost_blocks, moment: Some(moment.clone()) };
+        let mut file = writer.finish(&ending).unwrap();
+        file.flush().unwrap();
+        std::io::Seek::rewind(&mut file).unwrap();
+        let mut reader = Reader::new(&file, false).unwrap();
+        reader.skip_data(&file).unwrap();
+        assert!(reader.next_batch().unwrap().is_none());
+        let found = reader.into_ending();
+        assert_eq!((found.moment, found.lost_blocks), (ending.moment, ending.lost_blocks));
+    }
+}
+
+/// Each string is a moment, with a letter for each block: `.` is unchanged, `0` has been discarded,
+/// `?` is lost, and any other is its data. The image comes back in the same form.
+fn image_of(moments: &[&str], order: &[usize]) -> Result<String> {
+    let mut saved = Vec::<Vec<u8>>::new();
+    for moment in moments {
+        let base = saved.last().map(|it| Reader::new(&it[..], false).unwrap().id());
+        let header = Header { blocks: moment.len() as u64, base, ..header() };
+        let (mut writer, mut ending) = (Writer::new(Vec::new(), header)?, Ending::default());
+        for (block, letter) in (0..).zip(moment.bytes()) {
+            match letter {
+                b'.' => {}
+                b'0' => _ = ending.zeros.insert(block),
+                b'?' => _ = ending.lost_blocks.insert(block),
+                _ => writer.put(block, &[letter; BLOCK_SIZE])?,
+            }
+        }
+        saved.push(writer.finish(&ending)?);
+    }
+    let open = |&at: &usize| (format!("file {at}"), Reader::new(&saved[at][..], false).unwrap());
+    let (mut chain, mut image) = (Chain::new(order.iter().map(open).collect())?, BTreeMap::new());
+    chain.ensure_full()?;
+    let mut put = |block, letter| assert_eq!(image.insert(block, letter), None, "{block} twice");
+    while let Some(batch) = chain.next_batch()? {
+        batch.iter().for_each(|(block, bytes)| put(block, char::from(bytes[0])));
+    }
+    let blocks = chain.header().blocks;
+    chain.into_lost_blocks().into_iter().for_each(|block| put(block, '?'));
+    assert!(image.keys().all(|&block| block < blocks));
+    Ok((0..blocks).map(|block| *image.get(&block).unwrap_or(&'0')).collect())
+}
+
+#[test]
+fn a_chain_gives_each_block_once_as_its_last_moment_has_it() {
+    let image = |moments: &[&str]| image_of(moments, &Vec::from_iter(0..moments.len())).unwrap();
+    assert_eq!(image(&["aaaa.", ".b0..", "..c0c"]), "abc0c");
+    assert_eq!(image(&["aaa?", "..", ".....c"]), "aa000c");
+    assert_eq!(image(&["???a", "b0.?", "...."]), "b0??");
+}
+
+#[test]
+fn a_chain_with_a_gap_a_repeat_or_no_full_backup_is_refused() {
+    let refusal = |order: &[usize]| image_of(&["a", "b", "c"], order).unwrap_err().to_string();
+    for order in [&[0, 2][..], &[0, 2, 1], &[1, 0], &[0, 1, 2, 1]] {
+        assert!(refusal(order).contains("missing, repeated or out of order"), "{order:?}");
+    }
+    assert!(refusal(&[0, 1, 1]).contains("named twice"));
+    assert!(refusal(&[1, 2]).contains("only the changes"));
 }

@@ -2,9 +2,11 @@
 
 use std::io::{self, Write};
 
+use onecopy_wire::rewrite::Base;
 use onecopy_wire::{Block, checksum};
 
-use super::record::{BackupId, Extent, FILLER, Header, RECORD_BLOCKS, Record};
+use super::record::{BackupId, Ending, Extent, FILLER, Header, RECORD_BLOCKS, Record};
+use crate::volume::chunks;
 
 pub struct Writer<W> {
     out: W,
@@ -23,7 +25,7 @@ impl<W: Write> Writer<W> {
         Ok(writer)
     }
 
-    /// Blocks come in order, and those left out are zeros.
+    /// Blocks come in order, and those left out are zeros, or in an increment unchanged.
     pub fn put(&mut self, block: u64, bytes: &Block) -> io::Result<()> {
         assert!(self.blocks.last() < Some(&block), "blocks come in order");
         if self.blocks.len() == RECORD_BLOCKS {
@@ -35,12 +37,20 @@ impl<W: Write> Writer<W> {
     }
 
     /// Writes the end mark, which makes the backup whole.
-    pub fn finish(mut self, lost_blocks: &[u64]) -> io::Result<W> {
+    pub fn finish(mut self, ending: &Ending) -> io::Result<W> {
         if !self.blocks.is_empty() {
             self.append_data()?;
         }
-        for lost in lost_blocks.chunks(RECORD_BLOCKS) {
-            self.append(&Record::Lost { extents: extents(lost) })?;
+        for zeros in chunks(ending.zeros.iter(), RECORD_BLOCKS) {
+            self.append(&Record::Zeros { extents: extents(&zeros) })?;
+        }
+        for lost in chunks(ending.lost_blocks.iter(), RECORD_BLOCKS) {
+            self.append(&Record::Lost { extents: extents(&lost) })?;
+        }
+        if let Some(moment) = &ending.moment {
+            for cuts in moment.cuts.chunks(RECORD_BLOCKS) {
+                self.append(&Record::Moment(Base { cuts: cuts.into(), ..*moment }))?;
+            }
         }
         self.out.write_all(&Record::End.encode(self.id, self.offset))?;
         Ok(self.out)

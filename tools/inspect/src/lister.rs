@@ -1,5 +1,7 @@
 //! Asks each shard's primary which blocks hold data, so that work on a thin volume can skip the rest.
 
+mod changes;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::Range;
@@ -13,6 +15,7 @@ use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Term, Version, VolumeId};
 use roaring::RoaringTreemap;
 
+pub use self::changes::Outdated;
 use crate::census::{Silence, dial};
 
 const RETRY: Duration = Duration::from_millis(50);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::thread;
+use std::time::SystemTime;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::{ClusterFile, Control, CoordinatorState, CoordinatorStatus, ServerEntry};
@@ -15,6 +16,7 @@ use crate::background::{Background, background};
 use crate::census::{Census, resize};
 use crate::damage::Damage;
 use crate::placement::Placement;
+use crate::rewrites;
 use crate::server_report::{ServerReport, ServerState};
 use crate::upgrade::Upgrade;
 use crate::warnings::{Warning, warnings};
@@ -231,9 +233,11 @@ impl Status {
             draining: file.servers.iter().map(|entry| entry.id).filter(is_draining).collect(),
             coordinators,
             database_nodes: census.nodes.len(),
-            volumes: map.map(|map| map.volumes.by_id.into_values().collect()),
+            volumes: map.as_ref().map(|map| map.volumes.by_id.values().cloned().collect()),
         };
         status.warnings = warnings(&status, &census);
+        let closed = map.iter().flat_map(|it| rewrites::warnings(&it.volumes, SystemTime::now()));
+        status.warnings.extend(closed);
         status
     }
 

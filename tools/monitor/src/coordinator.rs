@@ -1,10 +1,10 @@
 //! A coordinator's health, and at the leader, the figures of the whole map.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use onecopy_cluster::messages::Expiry;
 use onecopy_cluster::{ClusterFile, Control, CoordinatorEntry, CoordinatorState, Role};
-use onecopy_inspect::expires_soon;
+use onecopy_inspect::{Lag, expires_soon, lags};
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 
@@ -90,4 +90,15 @@ fn add_map(metrics: &mut Metrics, map: &ClusterMap) {
     ] {
         metrics.gauge(name, help, level);
     }
+    let by_replica = |figure: fn(&Lag<'_>) -> Option<Duration>| {
+        let row = |it: Lag<'_>| {
+            let labels = vec![("name", it.volume.name.clone())];
+            Some((labels, Figure::Gauge(figure(&it)?.as_secs())))
+        };
+        lags(&map.volumes, SystemTime::now()).filter_map(row).collect()
+    };
+    let help = "The age of a replica's last whole moment";
+    metrics.add_labelled("replica_lag_seconds", help, by_replica(|it| Some(it.age)));
+    let help = "The lag at which a replica whose rounds repeat counts as behind";
+    metrics.add_labelled("replica_lag_limit_seconds", help, by_replica(|it| it.limit));
 }

@@ -12,7 +12,8 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Volume};
 use onecopy_cluster::{ClusterFile, Control};
-use onecopy_inspect::Snapshots;
+use onecopy_inspect::{Lister, Snapshots};
+use onecopy_wire::rewrite::Base;
 use rand::{random_bool, random_range};
 
 use super::MixedLoad;
@@ -125,11 +126,12 @@ pub fn start(load: &mut MixedLoad, cli: &Cli) -> Result<()> {
         writer.write().ok();
         sleep(Duration::from_millis(5));
     });
-    let (file, mut pairs) = (cli.file.clone(), Vec::new());
+    let (file, mut pairs, mut earlier) = (cli.file.clone(), Vec::new(), None);
     load.repeat(Library, move |caller| {
         // A fault may stop any of an operator's commands, and so does a version before 7.
         take_or_delete(&file, &chain, &mut pairs).ok();
         caller.attempt(|_| check_one(&chain, &mut pairs));
+        caller.attempt(|_| check_changes(&file, &pairs, &mut earlier));
         sleep(Duration::from_millis(500));
     });
     Ok(())
@@ -172,6 +174,35 @@ fn check_one(chain: &Chain, pairs: &mut [Pair]) -> Result<()> {
         let before = *seen.get_or_insert(last);
         ensure!(last == before, "the snapshots {name} ended at write {before}, and now at {last}");
         count("pairs of snapshots read in full", 1);
+    }
+    Ok(())
+}
+
+/// Lists the first volume's changes since an `earlier` pair, which may be gone, as an increment
+/// would. That pair's base comes with how many writes it had. The newest takes its place.
+fn check_changes(file: &Path, pairs: &[Pair], earlier: &mut Option<(Base, u64)>) -> Result<()> {
+    let Some((name, last)) = pairs.iter().rev().find_map(|it| Some((&it.name, it.seen?))) else {
+        return Ok(());
+    };
+    if earlier.as_ref().is_some_and(|it| it.1 >= last) {
+        return Ok(());
+    }
+    let file = ClusterFile::load(file)?;
+    let list = || {
+        let volumes = Control::new(&file).volumes().ok()?;
+        let id = volumes.snapshot_named(&format!("{}@{name}", Chain::VOLUMES[0]))?.1.id;
+        let mut lister = Lister::new(&file, Duration::from_secs(10)).ok()?;
+        let base = lister.base(id).ok()??;
+        let changed = earlier.as_ref().map(|it| lister.changed_since(&it.0)).transpose().ok()?;
+        Some((base, changed))
+    };
+    // A fault may stop it.
+    let Some((base, changed)) = list() else { return Ok(()) };
+    if let (Some((_, first)), Some(Ok(changed))) = (earlier.replace((base, last)), changed) {
+        let mut written = (first + 1..=last).map(Chain::place);
+        let missed = written.find(|&(volume, block)| volume == 0 && !changed.contains(block));
+        ensure!(missed.is_none(), "the changes from write {first} to {last} lack {missed:?}");
+        count("lists of changes checked", 1);
     }
     Ok(())
 }

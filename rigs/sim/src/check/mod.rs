@@ -3,6 +3,7 @@
 
 mod attachments;
 pub mod audit;
+mod changes;
 pub mod copies;
 pub mod dropped;
 pub mod durability;

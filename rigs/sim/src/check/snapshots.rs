@@ -75,6 +75,23 @@ impl Pictures {
     ) {
         self.sightings.push(Sighting { addr, version, called, at, losses: self.losses });
     }
+
+    /// Those of the first and the last moment that no loss has outdated, each with its volume.
+    pub fn usable_cuts(&self) -> Vec<(VolumeId, ShardId, Version)> {
+        let mut moments = self.moments.iter().filter(|it| it.losses == self.losses);
+        let ends = moments.next().into_iter().chain(moments.next_back());
+        let snapshots = ends.flat_map(|it| &it.snapshots);
+        let cuts = snapshots.flat_map(|(&volume, id)| {
+            self.by_snapshot[id].cuts.iter().map(move |(&shard, &cut)| (volume, shard, cut))
+        });
+        cuts.collect()
+    }
+
+    /// The blocks that callers have seen at a later version.
+    pub fn seen_above(&self, cut: Version) -> impl Iterator<Item = BlockAddr> {
+        let seen = self.sightings.iter().filter(move |it| it.version > cut);
+        seen.filter(|it| it.losses == self.losses).map(|it| it.addr)
+    }
 }
 
 impl Sim {

@@ -204,6 +204,7 @@ impl ServerProcess {
         let only = match *query {
             Query::Digests(shard)
             | Query::Damaged { shard, .. }
+            | Query::Changed { shard, .. }
             | Query::Fold(Fold { shard, .. }) => Some(self.shared.table.lane_of(shard)),
             _ => None,
         };

@@ -48,6 +48,7 @@ found_by_seeds! {
     a_keep_takes_the_bytes_of_a_write_that_has_not_committed: KeepTakesLastOrdered;
     a_deleted_snapshot_hands_its_blocks_over: FoldHandsOver;
     a_loss_makes_every_snapshot_doubtful: LossDoubtsSnapshots;
+    a_list_of_changes_has_the_discarded_blocks: ChangesShowDiscards;
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod flattening;
 mod folding;
 mod taking;
+mod temporary;
 
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use onecopy_wire::{ServerId, ShardId};
 
 pub use self::flattening::Flattening;
 pub use self::folding::Deletion;
+pub use self::temporary::Temporary;
 use crate::census::dial;
 
 /// A server that takes longer is passed over, as its shards are about to get other primaries.

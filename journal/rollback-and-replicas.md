@@ -1,0 +1,51 @@
+# A rollback and a replica write forward, into a closed volume
+
+**Problem.** To undo a bad change meant an export, an import under another name, and room for both. And a cluster that was lost whole left only the last backup.
+
+Both come down to one job: make a volume equal a snapshot, by writing the blocks that [have changed](increments.md), while nobody can see the mixture.
+
+## How a rollback works
+
+| option | why it lost or won |
+|---|---|
+| Point the volume at the snapshot | It takes no time, but versions fall under warm caches, which then answer with the abandoned bytes. Later snapshots and every backup's cuts would be void. Not built |
+| **Write each changed block back** | It won. It takes as long as the changes. Recalls clear the caches, and a second run needs no state, since what the first has written is still above the cuts |
+
+## Barring the users
+
+| option | why it lost or won |
+|---|---|
+| The mark of an import | Only the library refuses by it, and only when it opens the volume |
+| An exclusive attachment | The servers enforce it, against every library. But 3 s after the tool dies, any engine may take over a half-written volume |
+| A new flag that each request is checked against | A branch on every request, and a new refusal that 0.5.0 cannot read |
+| **An attachment, and a closure in the map that says who may have it** | It won. The servers' path is as it was. Tools fence each other as engines do, so a killed one's late writes are refused |
+
+The price is one lease, 1.25 s, at each start. A restore ends all attachments, so it gives a closed volume one that is nobody's.
+
+PostgreSQL's local WAL extends the volume's, and would replay what a rollback has undone. So the map counts each volume's rollbacks, for its agent to compare.
+
+## A replica
+
+A round is an increment that is written straight into a closed volume, and a snapshot there. A promotion is a rollback to the last of those.
+
+- **Where the last common moment is kept.** A snapshot on the source would fill its disks while the link is cut. A file on the tool's host is lost with that site. So both sides' cuts are in the replica's map.
+- **What a round sends** is what *either* side has changed since. That one rule covers a round that was cut off, a promotion's own writes, and the way back.
+- **Who may overwrite whom.** When the lost site returns, its service starts again, and must not overwrite the promoted volume. Each side counts promotions, and only the higher count may make a replica of an open volume.
+  That volume's own last writes were acknowledged and are nowhere else, so a snapshot keeps them. It is dropped if there are none, or each planned switch would leave one to grow.
+- **A loss at the source** ends the rounds. To send everything by itself would destroy the replica's copy of what was lost.
+- **A lost block fails the round.** A block can be unreadable for a while at one version. Once marked as lost in the replica, it would never be sent again.
+
+What is left: a first round that is interrupted starts again. And ids are never used twice, so rounds use up a cluster's 16 million, in five years at one every 10 s.
+
+## Figures
+
+The lag under load has yet to be measured.
+
+## What other systems got wrong
+
+| failure | test in `tests/snapshots` |
+|---|---|
+| Half a received snapshot is taken for whole; a forced promotion does not go back; the way back is taken for a split brain | `a_promotion_gives_the_last_whole_moment_…` |
+| A resize breaks a revert or a remote copy | `it_brings_back_the_size_and_the_holes_…`, `a_replica_follows_resizes_…` |
+| A revert leaves grants and attachments alive | `one_that_is_killed_bars_everyone_…` |
+| A full target | `a_wrong_target_or_credential_and_a_full_target_…` |
