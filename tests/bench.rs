@@ -214,6 +214,19 @@ fn an_open_loop_makes_no_more_than_is_due() {
 }
 
 #[test]
+fn a_share_of_the_warm_ups_rate_is_run_open_loop() {
+    let flags = "bench --workload larkspur --depth 8 --warmup 500ms --share 0.5 --duration 2s";
+    let report = small_cluster().onecopy(flags).json();
+    assert_eq!(report["settings"]["share"], 0.5);
+    assert_eq!(report["lateness_us"]["count"], report["accesses"]);
+    let longest = report["longest_us_by_second"].as_array().unwrap();
+    let longest = longest.iter().filter_map(Value::as_u64).max().unwrap_or_default();
+    let classes = ["local_hit", "all_reads", "write"];
+    let of_classes = classes.map(|class| number(&report, &format!("/latency_us/{class}/max")));
+    assert_eq!(longest, of_classes.into_iter().fold(0.0, f64::max) as u64, "{report:#}");
+}
+
+#[test]
 fn a_stall_counts_against_every_request_that_fell_due_in_it() {
     let cluster = small_cluster();
     let flags = "bench --workload scan --nodes 1 --rate 20k --duration 3s --no-audit --json";
@@ -315,6 +328,8 @@ fn bad_input_names_its_cause_and_makes_no_volume() {
         ("--workload scan --nodes 0", "--nodes"),
         ("--workload scan --rate NaN", "--rate"),
         ("--workload scan --rate 100 --depth 1", "--depth"),
+        ("--workload scan --share 0.8", "--warmup"),
+        ("--workload scan --share 80% --depth 1 --warmup 1s", "like 0.8"),
         ("--workload scan --size 64", "--size"),
         ("--workload scan --cache 64", "with a unit"),
         ("--trace nonesuch.csv", "nonesuch.csv"),

@@ -46,6 +46,10 @@ pub struct Options {
     #[arg(long, value_name = "N", group = "pace")]
     #[arg(value_parser = value_parser!(u32).range(1..=i64::from(MAX_DEPTH)))]
     pub depth: Option<u32>,
+    /// Keep --depth only for the --warmup. Then run open loop, each node at this share of its own rate there
+    #[arg(long, value_name = "F", requires_all = ["depth", "warmup"], value_parser = parse_share)]
+    #[arg(conflicts_with_all = ["trace", "rate", "access_rate"])]
+    pub share: Option<f64>,
     /// How long to run before measuring [default: flat out until the caches have turned over]
     #[arg(long, value_name = "T", value_parser = parse_time)]
     pub warmup: Option<Duration>,
@@ -81,9 +85,14 @@ pub struct Options {
     pub listen: Option<SocketAddr>,
     /// Be one node of the run that listens there, which sets everything else
     #[arg(long, value_name = "HOST:PORT")]
-    #[arg(conflicts_with_all = ["size", "nodes", "cache", "pace", "warmup", "duration", "seed"])]
+    #[arg(conflicts_with_all = ["size", "nodes", "cache", "pace", "warmup", "duration", "seed", "share"])]
     #[arg(conflicts_with_all = ["no_victim_cache", "no_audit", "apart_from", "listen", "pages", "lanes"])]
     pub join: Option<String>,
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    let share = text.trim().parse().ok().filter(|share| (0.01..=1.0).contains(share));
+    share.ok_or("write a share from 0.01 to 1, like 0.8")
 }
 
 fn parse_rate(text: &str) -> Result<f64, &'static str> {

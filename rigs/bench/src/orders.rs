@@ -88,6 +88,8 @@ pub(crate) enum Order {
     /// Write this node's share of the pages, and cache none.
     Fill,
     Run(Phase),
+    /// Run open loop for this long, at a share of the accesses a second made under the last order.
+    RunAtShare(f64, Duration),
 }
 
 /// A stretch of load. It ends at either limit, or with the trace.

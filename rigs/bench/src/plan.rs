@@ -55,6 +55,8 @@ pub(crate) struct Plan {
     /// What runs between the fill and the measurement.
     pub warmups: Vec<Phase>,
     pub measured: Phase,
+    /// Replaces the pace of `measured`: see [`crate::orders::Order::RunAtShare`].
+    pub share: Option<f64>,
 }
 
 impl Plan {
@@ -82,6 +84,8 @@ impl Plan {
                 let pace = pace(options, nodes, DEFAULT_DEPTH);
                 let duration = options.duration.unwrap_or(DEFAULT_DURATION);
                 ensure!(!duration.is_zero(), "--duration 0 measures nothing; try 10s");
+                let has_no_rate = options.share.is_some() && options.warmup == Some(Duration::ZERO);
+                ensure!(!has_no_rate, "--share takes its rate from the --warmup; try 10s");
                 if let Pace::Depth(depth) = pace {
                     ensure!(
                         depth >= threads,
@@ -108,6 +112,7 @@ impl Plan {
             cache_blocks,
             warmups,
             measured,
+            share: options.share,
         })
     }
 
@@ -210,6 +215,7 @@ mod tests {
             ("--size", Options { size: Some(64), ..none() }),
             ("--size", Options { size: Some(1 << 50), ..none() }),
             ("--cache", Options { cache: Some(64), ..none() }),
+            ("--warmup", Options { share: Some(0.8), warmup: Some(Duration::ZERO), ..none() }),
             ("--duration", Options { duration: Some(Duration::ZERO), ..none() }),
         ];
         for (flag, options) in cases {

@@ -80,8 +80,7 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
     let mut run = Run { plan: &plan, crew, stop, faults: Faults::default() };
 
     run.prepare()?;
-    let (meter, tally) =
-        Meter::during(&cluster, usage_meter(&status), || run.phase("measuring", plan.measured));
+    let (meter, tally) = Meter::during(&cluster, usage_meter(&status), || run.measure());
     let tally = tally?;
     let map = (!options.no_audit).then(|| Control::new(&cluster).map()).transpose()?;
     let audit = map.map(|map| onecopy_inspect::audit(&cluster.as_of(&map)));
@@ -154,13 +153,19 @@ impl Run<'_> {
             bail!("cannot fill the volume: {cause}");
         }
         for &warmup in &self.plan.warmups {
-            self.phase("warming up", warmup)?;
+            self.phase("warming up", warmup, Order::Run(warmup))?;
         }
         Ok(())
     }
 
-    fn phase(&mut self, step: &'static str, phase: Phase) -> Result<Tally> {
-        self.crew.order(Order::Run(phase))?;
+    fn measure(&mut self) -> Result<Tally> {
+        let phase = self.plan.measured;
+        let at_share = |share| Order::RunAtShare(share, phase.duration);
+        self.phase("measuring", phase, self.plan.share.map_or(Order::Run(phase), at_share))
+    }
+
+    fn phase(&mut self, step: &'static str, phase: Phase, order: Order) -> Result<Tally> {
+        self.crew.order(order)?;
         let mut progress = Progress::new(step, self.plan.accesses_in(phase), phase.duration);
         self.collect(|accesses| progress.show(accesses))
     }

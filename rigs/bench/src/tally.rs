@@ -38,6 +38,8 @@ pub(crate) struct Tally {
     pub other_shards: Waits,
     /// From when a request was due until it was made.
     pub lateness: Waits,
+    /// The longest wait of the calls that came due in each second.
+    pub longest: Vec<Duration>,
     pub index_misses: u64,
     pub scan_misses: u64,
     pub hot_misses: u64,
@@ -62,7 +64,17 @@ impl Tally {
         }
     }
 
+    /// `due` counts from the start of the phase.
+    pub fn record_longest(&mut self, due: Duration, wait: Duration) {
+        let second = due.as_secs() as usize;
+        self.longest.resize(self.longest.len().max(second + 1), Duration::ZERO);
+        self.longest[second] = self.longest[second].max(wait);
+    }
+
     pub fn add(&mut self, other: &Self) {
+        for (second, &wait) in (0..).zip(&other.longest) {
+            self.record_longest(Duration::from_secs(second), wait);
+        }
         self.accesses += other.accesses;
         self.elapsed = self.elapsed.max(other.elapsed);
         self.cpu += other.cpu;
@@ -191,6 +203,17 @@ mod occupied_buckets {
 mod tests {
     use super::*;
     use crate::orders::{receive, send};
+
+    #[test]
+    fn each_second_keeps_the_longest_wait_of_any_node() {
+        let (mut one, mut other, ms) = (Tally::default(), Tally::default(), Duration::from_millis);
+        one.record_longest(ms(999), ms(7));
+        one.record_longest(ms(0), ms(3));
+        other.record_longest(ms(500), ms(5));
+        other.record_longest(ms(2000), ms(4000));
+        one.add(&other);
+        assert_eq!(one.longest, [7, 0, 4000].map(ms));
+    }
 
     #[test]
     fn waits_sent_from_two_nodes_merge_as_if_taken_at_one() {

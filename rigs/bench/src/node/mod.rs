@@ -145,7 +145,7 @@ impl Node<'_> {
                     _ => {}
                 }
                 // The fill needs no telling: without it a block is blank.
-                if self.is_apart && matches!(order, Order::Run(_)) && !news.is_empty() {
+                if self.is_apart && !matches!(order, Order::Fill) && !news.is_empty() {
                     send(out, &Reply::News(news))?;
                 }
                 total += accesses;

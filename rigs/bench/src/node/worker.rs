@@ -34,6 +34,8 @@ pub(super) struct Worker<'a> {
     /// Of its node.
     threads: u32,
     core: Option<usize>,
+    /// Its accesses a second under the last order.
+    last_rate: f64,
 }
 
 impl<'a> Worker<'a> {
@@ -52,20 +54,24 @@ impl<'a> Worker<'a> {
         let judge = Judge::new(volume.id(), blocks, &setup.pages, shared, place.node);
         let driver =
             Driver::new(volume, judge, place, shared.arrival(schedule), &setup.other_shards)?;
-        Ok(Self { driver, load, place, threads, core })
+        Ok(Self { driver, load, place, threads, core, last_rate: 0.0 })
     }
 
     /// Carries out its part of an order, or stops early once nobody takes its steps.
     pub fn run(&mut self, order: Order, steps: &SyncSender<Step>) -> Result<Tally> {
         self.core.map(|core| keep_to(&[core])).transpose()?;
+        let own_part = |phase: Phase| phase.part(self.place.node % self.threads, self.threads);
         let (feed, phase, placement) = match order {
             Order::Fill => {
                 let phase = Phase::timed(Pace::Depth(FILL_DEPTH), Duration::MAX);
-                (&mut Feed::fill(self.place), phase, Placement::Uncached)
+                (&mut Feed::fill(self.place), own_part(phase), Placement::Uncached)
             }
-            Order::Run(phase) => (&mut self.load, phase, Placement::Keep),
+            Order::Run(phase) => (&mut self.load, own_part(phase), Placement::Keep),
+            Order::RunAtShare(share, duration) => {
+                let pace = Pace::Accesses((share * self.last_rate).max(1.0));
+                (&mut self.load, Phase::timed(pace, duration), Placement::Keep)
+            }
         };
-        let phase = phase.part(self.place.node % self.threads, self.threads);
         let (mut run, mut told) = (self.driver.start(feed, phase, placement), 0);
         loop {
             let is_over = run.advance(SLICE)?;
@@ -73,6 +79,7 @@ impl<'a> Worker<'a> {
             told = run.accesses();
             if steps.send(step).is_err() || is_over {
                 let tally = run.finish();
+                self.last_rate = tally.accesses as f64 / tally.elapsed.as_secs_f64();
                 work::pause(clock::now());
                 return Ok(tally);
             }

@@ -52,6 +52,7 @@ impl Report {
             latency_us,
             write_stages_us: write_stages(meter, write),
             lateness_us: settings.depth.is_none().then(|| tally.lateness.summary()),
+            longest_us_by_second: tally.longest.iter().map(|it| it.as_micros() as u64).collect(),
             hit_shares: HitShares {
                 local: of_reads(local_hit.count),
                 queued: of_reads(queued_hit.count),

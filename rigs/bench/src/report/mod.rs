@@ -43,6 +43,8 @@ pub struct Report {
     pub write_stages_us: WriteStages,
     /// In an open loop, how long after it was due each access was made. This is part of its wait.
     pub lateness_us: Option<Latency>,
+    /// For each second, the longest wait of the calls that came due in it. It shows what a fault cost.
+    pub longest_us_by_second: Vec<u64>,
     /// What the reads that left the nodes were for.
     pub miss_shares: MissShares,
     /// The share of all reads that each tier answered.

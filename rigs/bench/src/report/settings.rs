@@ -41,6 +41,8 @@ pub struct Settings {
     pub rate: Option<f64>,
     /// Page accesses a second, if the open loop was set by them.
     pub access_rate: Option<f64>,
+    /// Each node's share of its own rate in the warm-up, if the open loop was set by that.
+    pub share: Option<f64>,
     /// Requests in flight at each node, in a closed loop.
     pub depth: Option<u32>,
 }
@@ -61,7 +63,11 @@ impl Settings {
             sync_latency_us: cluster.sync_latency.div_duration_f64(Duration::from_micros(1)),
             rate: options.rate,
             access_rate: options.access_rate,
-            depth: if let Pace::Depth(depth) = plan.measured.pace { Some(depth) } else { None },
+            share: options.share,
+            depth: match (plan.measured.pace, plan.share) {
+                (Pace::Depth(depth), None) => Some(depth),
+                _ => None,
+            },
         }
     }
 }
