@@ -13,13 +13,16 @@ impl MapLink {
         assert!(self.0.on_judgement.set(Box::new(deliver)).is_ok(), "a link has one owner");
     }
 
-    /// Sends it to the leader, and never blocks. If none answers, another is asked to lead.
+    /// Sends it to the leader unless it comes too soon, and never blocks. If none answers, another is asked to lead.
     pub fn report_health(&self, report: Report) {
         let mut state = self.0.state.lock();
         if report.disputes.iter().any(|it| it.has_failed) {
             state.review_stranding(onecopy_os::clock::now());
         }
-        state.leader().inspect(|leader| leader.send_or_hang_up(&FromLink::Health(report)));
+        let servers = state.servers;
+        if state.leader().is_some() && state.reports.lets_pass(&report, servers) {
+            state.leader().inspect(|leader| leader.send_or_hang_up(&FromLink::Health(report)));
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 mod hearing;
 mod lists;
 mod proposals;
+mod reports;
 mod space;
 mod stranded;
 
@@ -11,6 +12,7 @@ use std::time::Duration;
 pub use self::hearing::LastAnswers;
 pub use self::lists::{Basis, Lists, OtherBasis};
 pub use self::proposals::Proposals;
+pub use self::reports::ReportPace;
 pub use self::space::SpaceReporter;
 pub use self::stranded::Stranded;
 
