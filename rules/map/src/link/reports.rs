@@ -21,7 +21,7 @@ pub struct ReportPace(BTreeMap<LaneId, Told>);
 
 struct Told {
     sent: Time,
-    /// The links that lag, and those that have failed once more.
+    /// Each link that lags, with `false`, and each that has failed, with `true`.
     troubles: BTreeSet<(ServerLane, bool)>,
 }
 
@@ -37,6 +37,8 @@ impl ReportPace {
         let passes = self.0.get(&report.lane).is_none_or(|last| {
             report.sent - last.sent + TICK >= gap || !troubles.is_subset(&last.troubles)
         });
+        // Those come seldom as it is.
+        let passes = passes || !report.past_verdicts.0.is_empty();
         if passes {
             self.0.insert(report.lane, Told { sent: report.sent, troubles });
         }
