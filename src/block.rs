@@ -14,7 +14,7 @@ use crate::output::{self, write_out};
 /// One block of a volume.
 #[derive(clap::Args)]
 pub struct Target {
-    /// The volume's name. `read` also takes a snapshot, as VOLUME@NAME
+    /// The volume's name. `read` and `where` also take a snapshot, as VOLUME@NAME
     pub volume: String,
     /// The block's number, from 0
     pub block: u64,

@@ -9,9 +9,10 @@ use onecopy_cluster::Control;
 use onecopy_inspect::{Audit, CachedCopy, Holder, Location, Unreachable};
 use onecopy_wire::{BlockAddr, ServerId};
 
-use crate::block::Target;
+use crate::block::{Target, open};
 use crate::global::Global;
 use crate::output::{self, or_dash};
+use crate::snapshot::volume_or_snapshot;
 
 /// The most unreachable processes listed for people. The JSON has them all.
 const LISTED: usize = 20;
@@ -21,10 +22,14 @@ const RESTARTS: u32 = 3;
 pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
     global.require(Right::Operate, "inspecting servers' blocks")?;
     let file = global.current_cluster_file()?;
-    let volume = Control::new(&file).volume(&volume)?;
+    let volume = volume_or_snapshot(&Control::new(&file).volumes()?, &volume)?;
     let blocks = volume.blocks;
     ensure!(block < blocks, "block {block}: {}", Failure::OutOfRange { blocks });
-    let location = onecopy_inspect::locate(&file, BlockAddr::new(volume.id, block));
+    let mut location = onecopy_inspect::locate(&file, BlockAddr::new(volume.id, block));
+    // Its bytes may lie under another id, so only a read shows its version.
+    if volume.name.contains('@') && location.version.is_some() {
+        location.version = open(&file, &volume.name)?.scan(block).ok().map(|it| it.version());
+    }
     global.print(&location, describe_location(&location)?)?;
     ensure!(location.copies.len() <= 1, "the block has several copies; run `onecopy audit`");
     Ok(())

@@ -9,7 +9,7 @@ use bytesize::ByteSize;
 use onecopy_cluster::{ClusterFile, Control, Refusal};
 use onecopy_inspect::{Deletion, Snapshots, VolumeUses};
 use onecopy_wire::inspect::CUT_TOGETHER;
-use onecopy_wire::map::Volumes;
+use onecopy_wire::map::{Volume, Volumes};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
 use serde::Serialize;
@@ -205,6 +205,16 @@ impl Row {
             clones: Vec::new(),
         }
     }
+}
+
+/// A snapshot is given as a volume with its own id, full name and size.
+pub fn volume_or_snapshot(volumes: &Volumes, name: &str) -> Result<Volume, Refusal> {
+    if !name.contains('@') {
+        return volumes.named(name).cloned().ok_or_else(|| Refusal::NoSuchVolume(name.into()));
+    }
+    let found = volumes.snapshot_named(name).filter(|(_, it)| it.is_readable());
+    let (volume, it) = found.ok_or_else(|| Refusal::NoSuchSnapshot(name.into()))?;
+    Ok(Volume { id: it.id, name: name.into(), blocks: it.blocks, ..volume.clone() })
 }
 
 pub fn parse_name(text: &str) -> Result<Name> {

@@ -14,18 +14,20 @@ use onecopy_auth::Right;
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Keepers, Kept, KeptCopy, KeptKind, name_some};
 use onecopy_os::durable;
-use onecopy_wire::{BlockAddr, Checksum, ServerId, Version, map};
+use onecopy_wire::clones::Cloned;
+use onecopy_wire::{BlockAddr, Checksum, ServerId, Version, VolumeId, map};
 use serde::Serialize;
 use serde_json::json;
 
 use self::restore::Source;
 use crate::global::Global;
 use crate::output::{or_dash, table};
+use crate::snapshot::volume_or_snapshot;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("change").args(["restore_from", "zeros", "undo", "free"]))]
 pub struct Options {
-    /// The volume's name
+    /// The volume's name. A snapshot's copies, as VOLUME@NAME, can be shown and saved
     volume: String,
     /// One block's number, instead of all the volume's lost blocks
     block: Option<u64>,
@@ -80,9 +82,14 @@ struct Copy {
 pub fn run(options: &Options, global: &Global) -> Result<()> {
     global.require(Right::Administer, "inspecting servers' kept bytes")?;
     let file = global.cluster_file_with_keepers()?;
-    let control = Control::new(&file);
-    let volume = control.volume(&options.volume)?;
-    let map = control.map()?;
+    let map = Control::new(&file).map()?;
+    let (volume, source) =
+        (volume_or_snapshot(&map.volumes, &options.volume)?, Source::of(options));
+    ensure!(
+        map.volumes.by_id.contains_key(&volume.id) || source.is_none() && !options.undo,
+        "a snapshot can only be read; use --save, and `onecopy write` the copies to a clone of it"
+    );
+    let base = map.volumes.cloned(volume.id).map(|_| Cloned::base(volume.id));
     let mut keepers = Keepers::connect(&file, map.servers);
     let aside = aside::Listed::ask(&mut keepers, &volume, options)?;
     if options.undo {
@@ -90,16 +97,22 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
     } else if options.free {
         return aside.free(&mut keepers, options, global);
     }
-    let source = Source::of(options);
-    let (blocks, mut found) = (lost_blocks(&file, &volume, options.block)?, Vec::new());
+    let (blocks, mut found) = (lost_blocks(&file, (volume.id, base), options.block)?, Vec::new());
+    if let Some(addr) = blocks.iter().find(|it| it.volume() != volume.id && source.is_some()) {
+        bail!(
+            "block {} was copied by a flatten, so a restore of it could not be undone; \
+             use --save and `onecopy write`",
+            addr.block()
+        );
+    }
     if blocks.is_empty() {
         check_answered(keepers.absent())?;
         if let Some(block) = options.block.filter(|_| source.is_some() || aside.is_empty()) {
             bail!("block {block} is not known to be lost; see `onecopy lost-blocks`");
         }
     }
-    for block in blocks {
-        let kept = fetch(&mut keepers, &volume, block)?;
+    for addr in blocks {
+        let (block, kept) = (addr.block(), fetch(&mut keepers, addr)?);
         if let Some(dir) = &options.save {
             for copies in kept.copies.chunk_by(|a, b| a.server == b.server) {
                 let mut copies = copies.iter().enumerate();
@@ -117,19 +130,24 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
     check_all_answered(&found)
 }
 
-fn lost_blocks(file: &ClusterFile, volume: &map::Volume, only: Option<u64>) -> Result<Vec<u64>> {
-    let mut lost = onecopy_inspect::lost_blocks(file);
-    let blocks = lost.by_volume.remove(&volume.id).unwrap_or_default();
-    match (only, name_some("shard", &lost.unknown)) {
-        (Some(block), _) if blocks.contains(block) => Ok(vec![block]),
-        (_, Some(shards)) => bail!("no primary of {shards} answers; see `onecopy status`"),
-        (Some(_), None) => Ok(Vec::new()),
-        (None, None) => Ok(blocks.into_iter().collect()),
+/// A clone's include those in its base.
+fn lost_blocks(
+    file: &ClusterFile,
+    (volume, base): (VolumeId, Option<VolumeId>),
+    only: Option<u64>,
+) -> Result<Vec<BlockAddr>> {
+    let lost = onecopy_inspect::lost_blocks(file);
+    let own = lost.by_volume.iter().filter(|&(&id, _)| id == volume || Some(id) == base);
+    let addrs = own.flat_map(|(&id, blocks)| blocks.iter().map(move |it| BlockAddr::new(id, it)));
+    let addrs = Vec::from_iter(addrs.filter(|it| only.is_none_or(|block| block == it.block())));
+    match name_some("shard", &lost.unknown).filter(|_| only.is_none() || addrs.is_empty()) {
+        Some(shards) => bail!("no primary of {shards} answers; see `onecopy status`"),
+        None => Ok(addrs),
     }
 }
 
-fn fetch(keepers: &mut Keepers, volume: &map::Volume, block: u64) -> Result<Kept> {
-    let kept = keepers.fetch(BlockAddr::new(volume.id, block));
+fn fetch(keepers: &mut Keepers, addr: BlockAddr) -> Result<Kept> {
+    let (block, kept) = (addr.block(), keepers.fetch(addr));
     kept.with_context(|| format!("no primary of block {block} answers; see `onecopy status`"))
 }
 

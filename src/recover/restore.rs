@@ -116,7 +116,7 @@ pub fn run(
     let mut set_aside = 0;
     let mut restore = |lost: &Lost| {
         // The bytes are fetched again, since a whole volume's may not fit in memory.
-        let kept = fetch(keepers, record, lost.block)?;
+        let kept = fetch(keepers, BlockAddr::new(record.id, lost.block))?;
         let Some(bytes) = source.bytes(lost, &kept) else { return Ok(false) };
         if awaits_finalize(lost, version) || !is_lost(&volume, lost.block)? {
             return Ok(false);

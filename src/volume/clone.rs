@@ -1,17 +1,16 @@
 //! `volume clone` and `volume flatten`.
 
 use anyhow::{Context, Result, bail};
-use onecopy_cluster::{ClusterFile, Control, Refusal};
+use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Flattening, Snapshots};
 use onecopy_wire::map::Volume;
 
-use crate::snapshot::{Name, PATIENCE};
+use crate::snapshot::{Name, PATIENCE, volume_or_snapshot};
 
 pub fn create(control: &Control, snapshot: &Name, name: &str) -> Result<Volume> {
-    let (volumes, snapshot) = (control.volumes()?, snapshot.to_string());
-    let found = volumes.snapshot_named(&snapshot).filter(|(_, it)| it.is_readable());
-    let (volume, it) = found.ok_or(Refusal::NoSuchSnapshot(snapshot.clone()))?;
-    Ok(control.clone_snapshot(volume, it.id, name)?)
+    let volumes = control.volumes()?;
+    let id = volume_or_snapshot(&volumes, &snapshot.to_string())?.id;
+    Ok(control.clone_snapshot(volumes.origin(id).expect("it was just found"), id, name)?)
 }
 
 pub fn flatten(file: &ClusterFile, volume: &Volume) -> Result<Volume> {

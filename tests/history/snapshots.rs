@@ -68,6 +68,7 @@ fn an_accepted_loss_leaves_only_a_salvage_of_earlier_snapshots() {
     cluster.onecopy("snapshot create v@before").ok();
     let earlier = cluster.dir().join("earlier");
     cluster.onecopy("volume export v").arg(&earlier).ok();
+    cluster.onecopy("volume clone v@before thin").ok();
     let_disks_note_their_commits();
     cluster.kill(server(1));
     fill(&cluster.client(0).volume("v").unwrap(), BLOCKS, 2, Placement::Uncached);
@@ -89,6 +90,54 @@ fn an_accepted_loss_leaves_only_a_salvage_of_earlier_snapshots() {
     expect(&cluster, "saved", 1);
     cluster.onecopy("snapshot create v@after").ok();
     write(&cluster, "v", 3);
+    // A clone goes on as a volume does.
+    cluster.onecopy("volume clone v@before late").fails("other moments");
+    expect(&cluster, "thin", 1);
+    cluster.onecopy("volume delete thin --yes").ok();
     cluster.onecopy("snapshot delete v@before --yes").ok();
     expect(&cluster, "v@after", 1);
+}
+
+/// The coordinators' backup shows no clone. One is thin and the other flat, and each has a write.
+fn with_clones_since_the_backup() -> TestCluster {
+    let mut cluster = filled(TestCluster::start(2));
+    cluster.onecopy("snapshot create v@1").ok();
+    kill_all(&mut cluster);
+    copy(cluster.data_dir(COORDINATORS[0]), &backup(&cluster));
+    supervise(&mut cluster);
+    write(&cluster, "v", 2);
+    for name in ["thin", "flat"] {
+        cluster.onecopy(&format!("volume clone v@1 {name}")).ok();
+        fill(&cluster.client(0).volume(name).unwrap(), 0..1, 1, Placement::Uncached);
+    }
+    cluster.onecopy("volume flatten flat").ok();
+    cluster.settle();
+    lose_coordinators(&mut cluster);
+    cluster
+}
+
+#[test]
+fn a_restore_keeps_the_clones_that_the_servers_knew_of() {
+    let mut cluster = with_clones_since_the_backup();
+    let backup = backup(&cluster);
+    restore_from(&mut cluster, &backup);
+    assert_eq!(cluster.onecopy("volume list").json().as_array().unwrap().len(), 3);
+    expect(&cluster, "thin", 1);
+    cluster.onecopy("snapshot delete v@1 --yes").fails("volume flatten thin");
+    cluster.onecopy("volume delete thin --yes").ok();
+    cluster.onecopy("snapshot delete v@1 --yes").ok();
+    expect(&cluster, "flat", 1);
+}
+
+#[test]
+fn without_their_records_it_keeps_a_clones_blocks_and_opens_none() {
+    let mut cluster = with_clones_since_the_backup();
+    (0..2).for_each(|id| fs::remove_file(cluster.data_dir(server(id)).join("map.known")).unwrap());
+    let backup = backup(&cluster);
+    let said = restore_despite(&mut cluster, &backup, "kept no map.known");
+    assert!(said.contains("later backup: recovered-3, recovered-5, recovered-6"), "{said}");
+    for id in [3, 5, 6] {
+        cluster.onecopy(&format!("read recovered-{id} 0")).fails("has not finished");
+    }
+    expect(&cluster, "v", 2);
 }

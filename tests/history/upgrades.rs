@@ -220,4 +220,12 @@ fn the_old_releases_library_goes_on_writing_a_volume_that_has_snapshots() {
     by_the_old("write v 7").stdin(&pattern(7, 2)).ok();
     assert!(by_the_old("read v 7").bytes() == pattern(7, 2));
     expect(&cluster, "v@a", 1);
+
+    // It would look for a clone's blocks in other shards.
+    cluster.onecopy("volume clone v@a thin").ok();
+    expect(&cluster, "thin", 1);
+    if !PAIR.is_invented {
+        by_the_old("read thin 7").fails("no volume");
+        by_the_old("write thin 7").stdin(&pattern(7, 2)).fails("no volume");
+    }
 }

@@ -34,6 +34,9 @@ fn every_way_in_reads_a_snapshot_and_none_changes_it() {
 
     assert!(cluster.onecopy("read db@a 100").bytes() == pattern(100, 0));
     cluster.onecopy("read db@a 512").fails("has 512 blocks");
+    let [then, now] = ["db@a", "db"].map(|it| cluster.onecopy(&format!("where {it} 100")).json());
+    assert_eq!(then["version"], snapshot.read(100).unwrap().version().0);
+    assert_eq!((&then["shard"], &then["copies"]), (&now["shard"], &serde_json::json!([])));
     cluster.onecopy("write db@a 0").stdin(&ZERO_BLOCK).fails("can only be read");
 
     let whole = [image(BLOCKS, 0), vec![0; 256 * BLOCK_SIZE]].concat();

@@ -5,6 +5,7 @@ mod common;
 #[path = "../common/detour.rs"]
 mod detour;
 
+mod clones;
 mod commands;
 mod deletions;
 mod increments;

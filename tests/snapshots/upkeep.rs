@@ -21,7 +21,7 @@ fn slots(cluster: &TestCluster, id: u32, block: u64) -> Vec<u64> {
     found.map(|it| it.0).collect()
 }
 
-fn rot(cluster: &TestCluster, id: u32, block: u64) {
+pub fn rot(cluster: &TestCluster, id: u32, block: u64) {
     let file =
         File::options().write(true).open(cluster.data_dir(server(id)).join("blocks")).unwrap();
     slots(cluster, id, block).into_iter().for_each(|at| file.write_all_at(b"?", at).unwrap());

@@ -9,7 +9,7 @@ use onecopy_node_rules::OpId;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::snapshot::{CutRow, CutState, CutStep, Fold, Folded, Snapshot, SnapshotState};
-use onecopy_wire::{BlockAddr, ShardId, Time, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version, VolumeId};
 
 use crate::check::snapshots::Pictures;
 use crate::check::{Promise, Verdict, ensure};
@@ -262,10 +262,10 @@ impl Sim {
                 let is_gone = self.delete_snapshot(it.id)?;
                 ensure(is_gone, Promise::Progress, || format!("{it:?} cannot be deleted"))?;
                 self.read_snapshots()?;
-                self.read_clones()?;
             }
         }
         self.check_changes()?;
+        self.read_clones()?;
         self.check_moments()
     }
 
@@ -314,10 +314,12 @@ impl Sim {
         volume.map_or(Vec::new(), |it| self.called_blocks(it.id, snapshot.blocks))
     }
 
-    /// Those below `end` that were ever called for in the volume or its root.
+    /// Those below `end` that were ever called for in the volume, or written in its root.
     pub(crate) fn called_blocks(&self, volume: VolumeId, end: u64) -> Vec<u64> {
-        let ids = [volume, self.map().volumes.root_of(volume)];
-        let blocks = self.world.history.blocks().filter(|it| ids.contains(&it.volume()));
+        let (history, root) = (&self.world.history, self.map().volumes.root_of(volume));
+        let is_inherited =
+            |it: BlockAddr| it.volume() == root && history.latest(it) > Version::ZERO;
+        let blocks = history.blocks().filter(|&it| it.volume() == volume || is_inherited(it));
         blocks.map(BlockAddr::block).filter(|&it| it < end).collect()
     }
 

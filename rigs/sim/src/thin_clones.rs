@@ -11,6 +11,8 @@ use crate::timeline::Host;
 use crate::{Op, Sim};
 
 const MOST_CLONES: usize = 4;
+/// So many reads at once get through the narrowest link in time.
+const BATCH: usize = 256;
 
 impl Sim {
     /// From now on the operators who work on snapshots also make, flatten and delete clones.
@@ -121,19 +123,21 @@ impl Sim {
                 })?;
             }
         }
-        self.read_clones()
+        Ok(())
     }
 
-    /// Reads every block that was ever called for in any volume, in every clone.
+    /// Reads every block that was ever called for in a clone, or written in its root.
     pub fn read_clones(&mut self) -> Verdict {
         let Some(node) = self.plain_node() else { return Ok(()) };
         for clone in self.clones() {
             let blocks = self.called_blocks(clone, self.map().volumes.by_id[&clone].blocks);
             if !self.is_doubtful_clone(clone) {
-                for block in blocks {
-                    self.call(node, BlockAddr::new(clone, block), Op::Read)?;
+                for batch in blocks.chunks(BATCH) {
+                    for &block in batch {
+                        self.call(node, BlockAddr::new(clone, block), Op::Read)?;
+                    }
+                    self.await_idle()?;
                 }
-                self.await_idle()?;
             }
         }
         Ok(())

@@ -1,9 +1,11 @@
 //! A snapshot's life in the map, and the steps by which a tool cuts one.
 
 use onecopy_map_rules::{
-    Action, Cutting, MapState, Order, Progress, Refusal, SnapshotEdit, VolumeEdit, VolumeRef,
-    initial_map, stored,
+    Action, Cutting, MAX_ANCESTORS, MapState, Order, Progress, Refusal, SnapshotEdit, VolumeEdit,
+    VolumeRef, initial_map, stored,
 };
+use onecopy_wire::clones::Cloned;
+use onecopy_wire::frame::PREFIX;
 use onecopy_wire::map::{ClusterMap, ShardEntry};
 use onecopy_wire::snapshot::{CutState, CutStep, SnapshotState};
 use onecopy_wire::version::ClusterVersion;
@@ -109,4 +111,72 @@ fn a_cut_counts_only_if_it_commits_in_the_term_that_held() {
     assert_eq!(run(&[ready, held, (2, CutState::Ordered)]), failed);
     assert_eq!(run(&[ready, held, ordered, (2, CutState::Committed)]), failed);
     assert_eq!(run(&[ready, held, ordered, (1, CutState::Committed)]).0, Progress::Done);
+}
+
+fn clone_of(state: &mut MapState, snapshot: VolumeId, name: &str) -> Result<VolumeRef, Refusal> {
+    let volume = state.map().volumes.origin(snapshot).map_or(volume(), Into::into);
+    order(state, Action::Clone { volume, snapshot, name: name.into() })?;
+    Ok(state.map().volumes.named(name).unwrap().into())
+}
+
+fn flatten(state: &mut MapState, volume: &VolumeRef, losses: u64) -> Result<(), Refusal> {
+    order(state, Action::Volume { volume: volume.clone(), edit: VolumeEdit::FinishFlatten(losses) })
+}
+
+#[test]
+fn a_clone_and_the_deletion_of_its_parent_exclude_each_other_in_either_order() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    let [_, first, second] = ["old", "a", "b"].map(|name| take(&mut state, name).unwrap());
+    edit(&mut state, SnapshotEdit::Delete(first)).unwrap();
+    assert_eq!(clone_of(&mut state, first, "c"), Err(Refusal::SnapshotDeleted("v".into())));
+    let clone = clone_of(&mut state, second, "c").unwrap();
+    let refusal = Err(Refusal::HasClone("v@b".into(), "c".into()));
+    assert_eq!(edit(&mut state, SnapshotEdit::Delete(second)), refusal);
+    assert_eq!(flatten(&mut state, &clone, 1), Err(Refusal::FlattenUnmirrored("c".into())));
+    flatten(&mut state, &clone, 0).unwrap();
+    edit(&mut state, SnapshotEdit::Delete(second)).unwrap();
+
+    let base = Cloned::base(clone.id);
+    assert!(!state.map().volumes.is_deleted(base));
+    order(&mut state, Action::Volume { volume: clone, edit: VolumeEdit::Delete }).unwrap();
+    assert!(state.map().volumes.is_deleted(base) && state.map().volumes.clones.0.is_empty());
+}
+
+#[test]
+fn neither_an_unfinished_snapshot_nor_a_temporary_one_is_cloned() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    let ids = [take(&mut state, ".export").unwrap(), begin(&mut state, "a").unwrap()];
+    assert!(ids.iter().all(|&id| clone_of(&mut state, id, "c").is_err()));
+}
+
+#[test]
+fn a_chain_of_clones_ends_with_a_refusal_that_a_flatten_lifts() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    let (mut last, mut snapshot) = (volume(), take(&mut state, "s").unwrap());
+    for depth in 0..MAX_ANCESTORS {
+        last = clone_of(&mut state, snapshot, &format!("c{depth}")).unwrap();
+        snapshot = VolumeId(state.map().volumes.last_id.0 + 1);
+        for edit in [SnapshotEdit::Begin("s".into()), SnapshotEdit::Name(snapshot)] {
+            order(&mut state, Action::Snapshot { volume: last.clone(), edit }).unwrap();
+        }
+    }
+    let refusal = Err(Refusal::TooManyAncestors(last.name.clone()));
+    assert_eq!(clone_of(&mut state, snapshot, "deep"), refusal);
+    flatten(&mut state, &last, 0).unwrap();
+    let deep = clone_of(&mut state, snapshot, "deep").unwrap();
+    assert_eq!(state.map().volumes.root_of(deep.id), VOLUME);
+}
+
+#[test]
+fn a_library_before_version_7_hears_of_no_clone() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    let snapshot = take(&mut state, "a").unwrap();
+    clone_of(&mut state, snapshot, "c").unwrap();
+    let heard = |version| {
+        let mut frame = Vec::new();
+        ClusterVersion(version).encode(state.map(), &mut frame);
+        ClusterVersion(version).decode::<ClusterMap>(&frame[PREFIX..]).unwrap().volumes
+    };
+    assert_eq!(heard(7), state.map().volumes);
+    assert_eq!([5, 6].map(|it| Vec::from_iter(heard(it).by_id.into_keys())), [[VOLUME]; 2]);
 }

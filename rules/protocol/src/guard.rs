@@ -537,8 +537,8 @@ pub enum Guard {
     CloneLiesWithRoot,
     /// 136: a clone inherits its parent's bytes, and not those that the parent's volume has since.
     CloneReadsAtCut,
-    /// 136: no term's gap has the version of an inherited block.
-    InheritedIsInNoGap,
+    /// 136: a node that has seen an inherited block has seen no write.
+    InheritedShowsNoLoss,
     /// 137: a clone's snapshot keeps an inherited block's bytes.
     KeepOfInherited,
     /// 138: no snapshot is deleted while a clone reads through it.

@@ -29,6 +29,11 @@ pub(crate) struct View<'a> {
     pub shard: ShardId,
 }
 
+/// An inherited block's version has no place in the shard's history, so no disk can lack it.
+pub(crate) fn is_of_a_write(version: Version) -> bool {
+    version != Version::INHERITED || !Guard::InheritedShowsNoLoss.holds()
+}
+
 impl Cx<'_> {
     #[inline]
     pub fn view(&self, shard: ShardId) -> View<'_> {

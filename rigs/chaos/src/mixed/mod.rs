@@ -2,10 +2,12 @@
 
 mod busy;
 mod callers;
+mod clones;
 mod crowd;
 pub(crate) mod elsewhere;
 pub(crate) mod gateways;
 mod nbd;
+mod operator;
 mod order;
 mod snapshots;
 pub(crate) mod succession;
@@ -42,7 +44,7 @@ pub type Record = values::Record<Party>;
 pub enum Mix {
     /// Reads and writes through NBD and the library, with `where` and `audit` beside them
     Light,
-    /// Also a crowd on one block, writers that die or hang up, writes in a known order, and snapshots
+    /// Also a crowd on one block, writers that die or hang up, writes in a known order, snapshots and clones
     Full,
     /// Also short deadlines, queues, updates, read-ahead and blocks that compress
     Busy,
@@ -68,7 +70,7 @@ impl MixedLoad {
             load.crowd = Some(Crowd::gather(&mut load, &sockets));
             succession::start(&mut load, stage, &sockets[0])?;
             order::start(&mut load, &stage.network)?;
-            snapshots::start(&mut load, &stage.cli)?;
+            operator::start(&mut load, &stage.cli)?;
         }
         if mix >= Mix::Busy {
             busy::start(&mut load, &stage.network)?;
@@ -130,13 +132,25 @@ impl MixedLoad {
     }
 
     /// A caller that has found something wrong stops.
-    fn repeat(&mut self, node: Party, mut step: impl FnMut(&mut Caller) + Send + 'static) {
+    fn repeat(&mut self, node: Party, step: impl FnMut(&mut Caller) + Send + 'static) {
+        self.repeat_and_end(node, step, |step, caller| step(caller), |_, _| {});
+    }
+
+    /// The same of a caller with some `state`, and a last step once the load has been stopped.
+    fn repeat_and_end<S: Send + 'static>(
+        &mut self,
+        node: Party,
+        mut state: S,
+        step: fn(&mut S, &mut Caller),
+        end: fn(&mut S, &mut Caller),
+    ) {
         let stop = self.stop.clone();
         self.threads.push(thread::spawn(move || {
             let mut caller = Caller::new(node);
             while !stop.load(Relaxed) && caller.record.broken.is_empty() {
-                step(&mut caller);
+                step(&mut state, &mut caller);
             }
+            end(&mut state, &mut caller);
             caller.record
         }));
     }

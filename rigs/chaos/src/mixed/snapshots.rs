@@ -2,12 +2,8 @@
 //!
 //! So a right pair of snapshots has exactly the first so many writes.
 
-use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::thread::sleep;
-use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Volume};
@@ -15,15 +11,10 @@ use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Lister, Snapshots};
 use onecopy_wire::rewrite::Base;
 use rand::{random_bool, random_range};
+use rand::random_range;
 
-use super::MixedLoad;
 use super::callers::open_with;
-use super::tally::count;
 use crate::cli::Cli;
-use crate::party::Party::Library;
-
-/// How many pairs are kept at once.
-const KEPT: usize = 4;
 
 /// Numbered writes that go round two volumes' blocks.
 pub struct Chain {
@@ -36,7 +27,7 @@ impl Chain {
     /// The volumes' names.
     pub const VOLUMES: [&str; 2] = ["chain-a", "chain-b"];
     /// Of each volume. It is prime, and neighbours in time are stripes apart.
-    const BLOCKS: u64 = 251;
+    pub(super) const BLOCKS: u64 = 251;
 
     /// Makes the volumes.
     pub fn new(cli: &Cli) -> Result<Self> {
@@ -78,36 +69,38 @@ impl Chain {
     pub fn moment_of(client: &Client, name: &str) -> Result<Option<u64>> {
         let mut found = Vec::new();
         for volume in Self::VOLUMES {
-            match client
-                .volume(&format!("{volume}@{name}"))
-                .and_then(|it| it.read_many(0..Self::BLOCKS))
-            {
-                Ok(pages) => found.push(pages),
-                Err(Error::Failed { cause: Failure::Unavailable, .. }) => return Ok(None),
-                Err(Error::Coordinators(_) | Error::Refused(_)) => return Ok(None),
-                Err(error) => bail!("{volume}@{name}: {error}"),
-            }
+            let name = format!("{volume}@{name}");
+            let pages = client.volume(&name).and_then(|it| it.read_many(0..Self::BLOCKS));
+            let Some(pages) = answered(&name, pages)? else { return Ok(None) };
+            found.push(pages);
         }
-        let number_in =
-            |page: &[u8]| u64::from_le_bytes(*page.first_chunk().expect("it is a block"));
-        let last = found.iter().flatten().map(|it| number_in(&it[..])).max().unwrap_or(0);
-        for back in 0..2 * Self::BLOCKS {
-            let (volume, block) = Self::place(last + 2 * Self::BLOCKS - back);
-            let (page, expected) = (&found[volume][block as usize], last.saturating_sub(back));
+        let last = found.iter().flatten().map(|it| Self::number_in(&it[..])).max().unwrap_or(0);
+        for ((volume, block), expected) in Self::numbers_at(last) {
+            let page = &found[volume][block as usize];
             ensure!(
                 page[..] == Self::bytes(expected),
                 "the snapshots {name} have write {last}, and write {} in place of {expected}",
-                number_in(&page[..])
+                Self::number_in(&page[..])
             );
         }
         Ok(Some(last))
+    }
+
+    /// The write that each volume's each block has after so many, or zero.
+    pub(super) fn numbers_at(last: u64) -> impl Iterator<Item = ((usize, u64), u64)> {
+        let place = move |back| Self::place(last + 2 * Self::BLOCKS - back);
+        (0..2 * Self::BLOCKS).map(move |back| (place(back), last.saturating_sub(back)))
+    }
+
+    pub(super) fn number_in(page: &[u8]) -> u64 {
+        u64::from_le_bytes(*page.first_chunk().expect("it is a block"))
     }
 
     fn place(number: u64) -> (usize, u64) {
         (number as usize % 2, number / 2 * 37 % Self::BLOCKS)
     }
 
-    fn bytes(number: u64) -> Vec<u8> {
+    pub(super) fn bytes(number: u64) -> Vec<u8> {
         number.to_le_bytes().repeat(BLOCK_SIZE / 8)
     }
 }
@@ -148,34 +141,14 @@ fn take_or_delete(file: &Path, chain: &Chain, pairs: &mut Vec<Pair>) -> Result<(
         count("pairs of snapshots taken", 1);
         pairs.push(Pair { name, least, seen: None });
         return Ok(());
+/// `None` if a fault has kept the answer back.
+pub(super) fn answered<T>(name: &str, result: onecopy_client::Result<T>) -> Result<Option<T>> {
+    match result {
+        Ok(answer) => Ok(Some(answer)),
+        Err(Error::Failed { cause: Failure::Unavailable, .. }) => Ok(None),
+        Err(Error::Coordinators(_) | Error::Refused(_)) => Ok(None),
+        Err(error) => bail!("{name}: {error}"),
     }
-    pairs.remove(random_range(0..pairs.len()));
-    // So it also deletes what a failed command has left.
-    for volume in &both {
-        let all = volumes.snapshots_of(volume.id).iter();
-        for unwanted in all.filter(|it| pairs.iter().all(|pair| pair.name != it.name)) {
-            tool.delete(volume, unwanted.id)?;
-            count("snapshots deleted", 1);
-        }
-    }
-    Ok(())
-}
-
-fn check_one(chain: &Chain, pairs: &mut [Pair]) -> Result<()> {
-    let Some(Pair { name, least, seen }) = pairs.get_mut(random_range(0..pairs.len().max(1)))
-    else {
-        return Ok(());
-    };
-    if let Some(last) = Chain::moment_of(chain.client(), name)? {
-        ensure!(
-            last >= *least,
-            "the snapshots {name} end at write {last}, and were begun after {least}"
-        );
-        let before = *seen.get_or_insert(last);
-        ensure!(last == before, "the snapshots {name} ended at write {before}, and now at {last}");
-        count("pairs of snapshots read in full", 1);
-    }
-    Ok(())
 }
 
 /// Lists the first volume's changes since an `earlier` pair, which may be gone, as an increment

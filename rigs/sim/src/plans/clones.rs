@@ -30,6 +30,7 @@ pub fn run(sim: &mut Sim, dice: &mut Dice, config: Config, load: &Load) -> Verdi
         let mut twin = Sim::boot(Config { trace: false, ..config })?;
         // Otherwise it would take another course, and have writes that this run never made.
         sim.snapshot_pace().into_iter().for_each(|pace| twin.work_on_snapshots(pace));
+        twin.operators.makes_clones = sim.operators.makes_clones;
         run_up(&mut twin)?;
         sim.run_for(dice.any_scale(ms(1)..=ms(2000)))?;
         sim.clone_memory(twin, at)?;

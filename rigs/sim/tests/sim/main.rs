@@ -64,6 +64,7 @@ mod seals;
 mod seeds;
 #[cfg(debug_assertions)]
 mod snapshots;
+mod thin_clones;
 #[cfg(debug_assertions)]
 mod versions;
 #[cfg(debug_assertions)]

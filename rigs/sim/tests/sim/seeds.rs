@@ -102,7 +102,9 @@ fn with_snapshots(count: u64) -> impl ParallelIterator<Item = u64> {
 
 #[test]
 fn random_runs_keep_every_promise() {
-    let coverage = run_all((0..3000).into_par_iter().chain(with_snapshots(1200))).coverage;
+    let with_clones = with_snapshots(300).map(|it| it - Plan::WITH_SNAPSHOTS + Plan::WITH_CLONES);
+    let coverage =
+        run_all((0..3000).into_par_iter().chain(with_snapshots(1200)).chain(with_clones)).coverage;
     assert!(Path::ALL.iter().all(|&path| coverage.count(path) > 0), "{coverage}");
 }
 

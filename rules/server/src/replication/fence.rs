@@ -10,6 +10,8 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::settings::Fence;
 use onecopy_protocol::timing::LEASE;
 
+use crate::inheritance::is_of_a_write;
+
 /// What a server would inherit if it became a shard's primary now.
 #[derive(Clone, Default)]
 pub(crate) struct PreviousTerm {
@@ -95,7 +97,9 @@ impl NodeReports {
     }
 
     pub fn note_seen(&mut self, seen: Version) {
-        self.highest_seen = self.highest_seen.max(seen);
+        if is_of_a_write(seen) {
+            self.highest_seen = self.highest_seen.max(seen);
+        }
     }
 
     /// The newest version that a node has said it has seen.

@@ -5,6 +5,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{ShardId, Version};
 
 use crate::disk::ShardState;
+use crate::inheritance::is_of_a_write;
 use crate::lane::host::Cx;
 
 impl ShardState {
@@ -17,7 +18,7 @@ impl ShardState {
     pub(crate) fn has_skipped(&self, entry: &ShardEntry, version: Version) -> bool {
         version >= entry.loss_accepted_below
             && self.receipts.gaps.contains(version)
-            && (version != Version::INHERITED || !Guard::InheritedIsInNoGap.holds())
+            && is_of_a_write(version)
             && Guard::SkippedVersionRefuses.holds()
     }
 

@@ -1,10 +1,13 @@
 //! Gives a clone its own copy of every block that it inherits, and then lets its parent go.
 
-use onecopy_map_rules::Refusal;
+use std::thread;
+use std::time::Instant;
+
+use onecopy_cluster::{ControlError, Refusal};
 use onecopy_wire::clones::Cloned;
 use onecopy_wire::map::Volume;
 
-use super::{SnapshotError, Snapshots};
+use super::{RETRY, SnapshotError, Snapshots};
 
 /// How far a flatten has got. Either way the volume reads as before.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,9 +27,20 @@ impl Snapshots {
         } else if map.volumes.cloned(volume.id).is_none() {
             return Ok(Flattening::Whole(volume.clone()));
         }
-        Ok(match self.walk_to_end(&map, Cloned::base(volume.id))? {
-            true => Flattening::Whole(self.control.finish_flatten(volume, map.digest_of_losses())?),
-            false => Flattening::Unfinished,
-        })
+        if !self.walk_to_end(&map, Cloned::base(volume.id))? {
+            return Ok(Flattening::Unfinished);
+        }
+        // A mirror that has just restarted is soon back.
+        let give_up = Instant::now() + self.patience;
+        loop {
+            match self.control.finish_flatten(volume, map.digest_of_losses()) {
+                Err(ControlError::Refused(Refusal::FlattenUnmirrored(_)))
+                    if Instant::now() < give_up =>
+                {
+                    thread::sleep(10 * RETRY);
+                }
+                finished => return Ok(Flattening::Whole(finished?)),
+            }
+        }
     }
 }

@@ -1,0 +1,131 @@
+//! Thin clones: each guard, and what their blocks do in the caches. `seeds` has them under every plan.
+
+use onecopy_protocol::guard::Guard;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::{OneMoment, Progress};
+use onecopy_sim::{Config, Done, Host, Op, Sim, Verdict, ensure, ms};
+use onecopy_wire::clones::Cloned;
+use onecopy_wire::session::{Placement, Source};
+use onecopy_wire::snapshot::Snapshot;
+use onecopy_wire::{BlockAddr, Version, VolumeId};
+
+use crate::guards::needs;
+use crate::script::*;
+
+/// Gives a snapshot that has [`BLOCK`], and that block of its clone.
+fn start(config: Config) -> Verdict<(Sim, VolumeId, BlockAddr)> {
+    let mut sim = Sim::healthy(Config { volume_blocks: Snapshot::MAX_BLOCKS, ..config })?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    let snapshot = sim.take_snapshots(&[BLOCK.volume()])?[0];
+    let clone = sim.clone_snapshot(snapshot)?.expect("nothing stands in its way");
+    Ok((sim, snapshot, BLOCK.within(clone)))
+}
+
+fn is_inherited(sim: &mut Sim, node: usize, addr: BlockAddr) -> Verdict {
+    let done = sim.perform(node, addr, Op::Scan)?;
+    let is_right = matches!(done, Done::Read(Version::INHERITED, _));
+    ensure(is_right, OneMoment, || format!("the read gives {done:?}"))
+}
+
+#[test]
+fn a_clones_blocks_lie_in_the_shards_of_its_roots() {
+    needs(Guard::CloneLiesWithRoot, OneMoment, || {
+        let homes = vec![config().homes[0]; 16];
+        let (mut sim, _, addr) = start(Config { homes, ..config() })?;
+        assert_ne!(addr.shard(16), BLOCK.shard(16));
+        is_inherited(&mut sim, 1, addr)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_clone_has_none_of_its_parents_volumes_later_writes() {
+    needs(Guard::CloneReadsAtCut, OneMoment, || {
+        let (mut sim, _, addr) = start(config())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        is_inherited(&mut sim, 1, addr)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_node_that_has_seen_only_inherited_blocks_stops_no_shard() {
+    needs(Guard::InheritedShowsNoLoss, Progress, || {
+        let (mut sim, _, addr) = start(config())?;
+        is_inherited(&mut sim, 1, addr)?;
+        sim.inject(&[Crash(S0)])?;
+        sim.run_for(ms(5000))?;
+        is_inherited(&mut sim, 1, addr)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_snapshot_of_a_clone_keeps_an_inherited_block() {
+    needs(Guard::KeepOfInherited, OneMoment, || {
+        let (mut sim, _, addr) = start(config())?;
+        let own = sim.take_snapshots(&[addr.volume()])?[0];
+        sim.write(0, addr, Placement::Keep)?;
+        sim.read_snapshot(1, own, addr.block())?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_parent_is_deleted_only_once_its_clone_is_flat() {
+    needs(Guard::CloneKeepsParent, OneMoment, || {
+        let (mut sim, snapshot, addr) = start(config())?;
+        sim.write(0, BLOCK, Placement::Keep)?;
+        sim.delete_snapshot(snapshot)?;
+        sim.run_for(ms(1000))?;
+        is_inherited(&mut sim, 1, addr)?;
+        assert!(sim.flatten(addr.volume())? && sim.delete_snapshot(snapshot)?);
+        is_inherited(&mut sim, 1, addr)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn a_flatten_does_not_count_on_a_write_that_a_failover_may_undo() {
+    needs(Guard::FlattenAwaitsCommit, OneMoment, || {
+        let (mut sim, _, addr) = start(config())?;
+        sim.excuse(&OUTAGE);
+        is_inherited(&mut sim, 0, addr)?;
+        sim.inject(&[Cut(S0, S1)])?;
+        sim.call(0, addr, Op::Write(Placement::Uncached))?;
+        sim.run_for(ms(2))?;
+        sim.begin_flatten(addr.volume());
+        (0..2).try_for_each(|_| sim.fold_step(Cloned::base(addr.volume())))?;
+        sim.inject(&[Crash(Host::Node(0)), Crash(S0)])?;
+        sim.run_for(ms(5000))?;
+        is_inherited(&mut sim, 1, addr)?;
+        sim.finish()
+    });
+}
+
+#[test]
+fn an_inherited_block_has_one_copy_of_its_own_which_a_flatten_leaves_in_place() -> Verdict {
+    let (mut sim, _, addr) = start(config())?;
+    sim.read(0, BLOCK)?;
+    assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Read(Version::INHERITED, Source::Flash));
+    sim.evict(1, addr)?;
+    sim.run_for(ms(50))?;
+    assert_eq!(sim.perform(1, addr, Op::Read)?, Done::Read(Version::INHERITED, Source::Ram));
+    assert!(sim.flatten(addr.volume())?);
+    assert_eq!([sim.holders(BLOCK)?, sim.holders(addr)?], [[Host::Node(0)], [Host::Node(1)]]);
+    let create = sim.perform(1, addr, Op::WriteIf(Version::ZERO))?;
+    assert_eq!(create, Done::Conflict(Version::INHERITED));
+    assert!(matches!(sim.perform(1, addr, Op::WriteIf(Version::INHERITED))?, Done::Written(_)));
+    sim.finish()
+}
+
+#[test]
+fn an_inherited_block_that_the_primary_cannot_read_comes_from_the_mirror() -> Verdict {
+    let (mut sim, _, addr) = start(config())?;
+    sim.inject(&[Damage(0, BLOCK)])?;
+    is_inherited(&mut sim, 1, addr)?;
+    assert!(sim.flatten(addr.volume())?);
+    sim.inject(&[Damage(0, addr.within(Cloned::base(addr.volume())))])?;
+    is_inherited(&mut sim, 1, addr)?;
+    sim.finish()
+}
