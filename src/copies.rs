@@ -28,7 +28,8 @@ pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
     let mut location = onecopy_inspect::locate(&file, BlockAddr::new(volume.id, block));
     // Its bytes may lie under another id, so only a read shows its version.
     if volume.name.contains('@') && location.version.is_some() {
-        location.version = open(&file, &volume.name)?.scan(block).ok().map(|it| it.version());
+        let snapshot = open(&file, &volume.name).ok();
+        location.version = snapshot.and_then(|it| Some(it.scan(block).ok()?.version()));
     }
     global.print(&location, describe_location(&location)?)?;
     ensure!(location.copies.len() <= 1, "the block has several copies; run `onecopy audit`");

@@ -80,6 +80,17 @@ fn a_clone_and_its_parents_volume_share_no_write_and_it_takes_space_only_for_its
 }
 
 #[test]
+fn the_manuals_commands_leave_a_flat_clone_and_no_snapshot() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create ledger --size 2MiB").ok();
+    fill(&cluster.client(0).volume("ledger").unwrap(), BLOCKS, 0, Placement::Uncached);
+    let lines = include_str!("../../docs/staging.md").lines();
+    lines.filter_map(|it| it.strip_prefix("onecopy ")).for_each(|it| _ = cluster.onecopy(it).ok());
+    assert_eq!(crate::listed(&cluster), []);
+    expect(&cluster, "staging", BLOCKS, 0);
+}
+
+#[test]
 fn a_shrink_leaves_holes_in_a_clone_and_its_snapshots_keep_what_it_inherited() {
     let (cluster, db, _) = cloned(2);
     cluster.onecopy("volume resize db --size 512KiB --yes").ok();

@@ -1,4 +1,4 @@
-//! What snapshots cost. `docs/snapshots.md` has the figures.
+//! What snapshots and clones cost. Their entries in `journal/` have the figures.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -52,8 +52,8 @@ fn summary(mut times: Vec<Duration>) -> String {
 fn compare(what: &str, volumes: &[Volume; 2], blocks: &[u64], call: impl Fn(&Volume, u64)) {
     let pairs =
         blocks.iter().map(|&block| volumes.each_ref().map(|it| timed(|| call(it, block))).into());
-    let (plain, with_snapshots) = pairs.unzip();
-    println!("{what}: {} with no snapshot, {} with some", summary(plain), summary(with_snapshots));
+    let (plain, other) = pairs.unzip();
+    println!("{what}: {} in the plain volume, {} in the other", summary(plain), summary(other));
 }
 
 #[test]
@@ -65,14 +65,37 @@ fn calls_with_100_snapshots_and_with_none() {
     (0..100).for_each(|it| _ = cluster.onecopy(&format!("snapshot create db@{it}")).ok());
     println!("median/p99/most in µs");
     for blocks in blocks.chunks(CALLS).take(3) {
-        let read =
-            |source| move |it: &Volume, block| assert_eq!(it.scan(block).unwrap().source(), source);
-        let write =
-            |it: &Volume, block| _ = it.write_with(block, &bytes, Placement::Evict).unwrap();
-        compare("flash read", &volumes, blocks, read(Source::Flash));
-        compare("first write", &volumes, blocks, write);
-        compare("later write", &volumes, blocks, write);
-        compare("RAM hit", &volumes, blocks, read(Source::Ram));
+        compare_calls(&volumes, blocks, &bytes);
+    }
+}
+
+fn compare_calls(volumes: &[Volume; 2], blocks: &[u64], bytes: &[u8]) {
+    let read =
+        |source| move |it: &Volume, block| assert_eq!(it.scan(block).unwrap().source(), source);
+    let write = |it: &Volume, block| _ = it.write_with(block, bytes, Placement::Evict).unwrap();
+    compare("flash read", volumes, blocks, read(Source::Flash));
+    compare("first write", volumes, blocks, write);
+    compare("later write", volumes, blocks, write);
+    compare("RAM hit", volumes, blocks, read(Source::Ram));
+}
+
+#[test]
+#[ignore = "a measurement"]
+fn calls_in_a_clone_and_in_a_plain_volume() {
+    let (cluster, [plain, _]) = start();
+    let (mut blocks, bytes) = (Vec::from_iter(0..BLOCKS), pattern(0, 1));
+    blocks.shuffle(&mut rand::rng());
+    let run = |line: &str| timed(|| cluster.onecopy(line).ok());
+    cluster.onecopy("volume resize db --size 30TB").ok();
+    run("snapshot create db@a");
+    println!("median/p99/most in µs");
+    let times = (0..30).map(|it| run(&format!("volume clone db@a clone-{it}")));
+    println!("volume clone of 30 TB: {}", summary(times.collect()));
+    println!("volume flatten of 128 MiB: {}", summary(vec![run("volume flatten clone-1")]));
+    for (turn, blocks) in blocks.chunks(CALLS).take(6).enumerate() {
+        println!("against a {} clone", ["thin", "flat"][turn % 2]);
+        let clone = plain.client().volume(&format!("clone-{}", turn % 2)).unwrap();
+        compare_calls(&[plain.clone(), clone], blocks, &bytes);
     }
 }
 
