@@ -22,10 +22,12 @@ const RESTARTS: u32 = 3;
 pub fn locate(Target { volume, block }: Target, global: &Global) -> Result<()> {
     global.require(Right::Operate, "inspecting servers' blocks")?;
     let file = global.current_cluster_file()?;
-    let volume = volume_or_snapshot(&Control::new(&file).volumes()?, &volume)?;
+    let volumes = Control::new(&file).volumes()?;
+    let volume = volume_or_snapshot(&volumes, &volume)?;
     let blocks = volume.blocks;
     ensure!(block < blocks, "block {block}: {}", Failure::OutOfRange { blocks });
-    let mut location = onecopy_inspect::locate(&file, BlockAddr::new(volume.id, block));
+    let mut location =
+        onecopy_inspect::locate_among(&file, volumes, BlockAddr::new(volume.id, block));
     // Its bytes may lie under another id, so only a read shows its version.
     if volume.name.contains('@') && location.version.is_some() {
         let snapshot = open(&file, &volume.name).ok();

@@ -90,7 +90,7 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
         "a snapshot can only be read; use --save, and `onecopy write` the copies to a clone of it"
     );
     let base = map.volumes.cloned(volume.id).map(|_| Cloned::base(volume.id));
-    let mut keepers = Keepers::connect(&file, map.servers);
+    let mut keepers = Keepers::connect(&file, (map.servers, map.volumes));
     let aside = aside::Listed::ask(&mut keepers, &volume, options)?;
     if options.undo {
         return aside.undo(&file, &volume, &mut keepers, options, global);

@@ -242,7 +242,10 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::Clone { snapshot, name } => {
             ("created", clone::create(&control, &snapshot, &name)?)
         }
-        Command::Flatten { name } => ("flattened", clone::flatten(&file, &control.volume(&name)?)?),
+        Command::Flatten { name } => {
+            global.require(Right::Operate, "flattening a clone")?;
+            ("flattened", clone::flatten(&file, &control.volume(&name)?)?)
+        }
         Command::Compression { name, on } => {
             ("changed", control.set_compression(&control.volume(&name)?, on)?)
         }

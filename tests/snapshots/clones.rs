@@ -229,11 +229,11 @@ fn a_node_hears_that_its_clone_is_deleted_from_servers_that_never_knew_it() {
 
 #[test]
 fn a_lost_block_of_the_parent_fails_a_read_and_a_flatten_until_the_clone_overwrites_it() {
-    let (mut cluster, db, copy) = cloned(2);
+    let (mut cluster, db, copy) = cloned(3);
     cluster.allow_error("");
     fill(&db, 0..8, 1, Placement::Uncached);
     let_disks_note_their_commits();
-    (0..2).for_each(|id| rot(&cluster, id, 5));
+    (0..3).for_each(|id| rot(&cluster, id, 5));
     let lost = copy.read(5);
     assert!(matches!(lost, Err(Error::Failed { cause: Failure::Corrupt, .. })), "{lost:?}");
     let shown = || cluster.onecopy("recover db@a --json").output().stdout;
@@ -248,7 +248,7 @@ fn a_lost_block_of_the_parent_fails_a_read_and_a_flatten_until_the_clone_overwri
     expect(&cluster, "copy", BLOCKS, 0);
 
     let_disks_note_their_commits();
-    (0..2).for_each(|id| rot(&cluster, id, 6));
+    (0..3).for_each(|id| rot(&cluster, id, 6));
     assert!(cluster.client(0).volume("copy").unwrap().read(6).is_err());
     let listed = || String::from_utf8(cluster.onecopy("lost-blocks").output().stdout).unwrap();
     eventually("it is listed", || listed().contains("copy has lost 1 block: 6"));
@@ -287,6 +287,6 @@ fn a_clones_credential_reads_what_it_inherits_and_nothing_else_of_its_parents_vo
     for line in ["volume flatten copy", "volume clone db@a mine"] {
         let mut call = cluster.onecopy(line);
         call.command.env("ONECOPY_CREDENTIAL", path);
-        call.fails("administrator");
+        call.fails("use an administrator's");
     }
 }

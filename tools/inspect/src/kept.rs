@@ -10,7 +10,7 @@ use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
 use onecopy_protocol::versions;
 use onecopy_wire::inspect::{Answer, KeptBytes, Query, ServerStatus};
-use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
+use onecopy_wire::map::{ClusterMap, Servers, ShardEntry, Volumes};
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Block, BlockAddr, Checksum, ServerId, ShardId, Version, checksum};
 use serde::Serialize;
@@ -76,8 +76,9 @@ pub struct Keepers {
 }
 
 impl Keepers {
-    /// Connects to every server that is up. Only the coordinators know the `standings`.
-    pub fn connect(file: &ClusterFile, standings: Servers) -> Self {
+    /// Connects to every server that is up. Only the coordinators know their standings, and the
+    /// volumes by which a block finds its shard.
+    pub fn connect(file: &ClusterFile, (standings, volumes): (Servers, Volumes)) -> Self {
         let census = Census::take(file, ANSWER_TIMEOUT);
         let present = file.servers.iter().filter(|it| census.servers[&it.id].is_ok());
         let reached = present.clone().map(|it| it.id).collect();
@@ -89,7 +90,7 @@ impl Keepers {
         let misreading = misreading.filter(keeps_any).collect();
         let (links, servers) = (links.collect(), census.servers.into_keys().collect());
         Self {
-            map: ClusterMap { servers: standings, ..census.map },
+            map: ClusterMap { servers: standings, volumes, ..census.map },
             servers,
             reached,
             misreading,

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::ClusterFile;
+use onecopy_wire::map::Volumes;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Version};
 use serde::Serialize;
 
@@ -59,9 +60,15 @@ pub enum Holder {
     Database(String),
 }
 
-/// Asks every server's RAM and every database node for the block.
+/// Asks every server's RAM and every database node for a plain volume's block.
 pub fn locate(file: &ClusterFile, addr: BlockAddr) -> Location {
+    locate_among(file, Volumes::default(), addr)
+}
+
+/// The same of a block of any of these volumes or their snapshots.
+pub fn locate_among(file: &ClusterFile, volumes: Volumes, addr: BlockAddr) -> Location {
     let mut scanner = Scanner::new(file);
+    scanner.census.map.volumes = volumes;
     let scan = scanner.search(BTreeSet::from([addr]));
     let mut found = Vec::from_iter(scan.copies());
     if found.len() > 1 {

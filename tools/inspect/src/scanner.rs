@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{ClusterFile, Control};
 use onecopy_net::admin::{DEFAULT_TIMEOUT, ServerClient};
+use onecopy_protocol::known_map::merge_volumes;
 use onecopy_wire::inspect::{Answer, FramePage, PAGE, Query, Scope};
 use onecopy_wire::{BlockAddr, NodeId, ServerId, ShardId, Version};
 use rustc_hash::FxHashSet;
@@ -25,6 +26,9 @@ const LEAST_STREAMS: usize = 12;
 
 /// How many servers are tried as the way to one node. A frozen node makes each of them wait.
 const ROUTES: usize = 2;
+
+/// Without the coordinators no primary tells a version anyway.
+const VOLUMES_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A process that gave no answer, so that its cache was not seen.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -52,6 +56,8 @@ pub struct Scanner<'a> {
     missed: BTreeMap<Cache, String>,
     allowances: Allowances,
     strays: Strays,
+    /// The coordinators have failed to answer, and are not asked again.
+    lacks_volumes: bool,
 }
 
 impl<'a> Scanner<'a> {
@@ -60,6 +66,7 @@ impl<'a> Scanner<'a> {
         let census = Census::take_by(&watch, file, DEFAULT_TIMEOUT);
         Self {
             file,
+            lacks_volumes: false,
             watch,
             missed: silent_in(&census).collect(),
             census,
@@ -121,8 +128,25 @@ impl<'a> Scanner<'a> {
 
     /// The primary and the committed version of each block whose primary can say.
     pub fn committed(&mut self, blocks: Vec<BlockAddr>) -> Vec<(BlockAddr, (ServerId, Version))> {
+        let known = self.ask_primaries(&blocks);
+        // The others may be a clone's, which lie in other shards.
+        match known.len() < blocks.len() && self.learn_volumes() {
+            true => self.ask_primaries(&blocks),
+            false => known,
+        }
+    }
+
+    /// Says whether the coordinators have told of other volumes than it knew.
+    fn learn_volumes(&mut self) -> bool {
+        let ask = || Control::new(self.file).with_timeout(VOLUMES_TIMEOUT).volumes().ok();
+        let heard = (!self.lacks_volumes).then(ask).flatten();
+        self.lacks_volumes = heard.is_none();
+        heard.and_then(|it| merge_volumes(&mut self.census.map.volumes, it)).is_some()
+    }
+
+    fn ask_primaries(&mut self, blocks: &[BlockAddr]) -> Vec<(BlockAddr, (ServerId, Version))> {
         let mut by_primary = BTreeMap::<ServerId, Vec<BlockAddr>>::new();
-        for addr in blocks {
+        for &addr in blocks {
             if let Some(primary) = self.census.map.locate(addr).primary {
                 by_primary.entry(primary.server).or_default().push(addr);
             }

@@ -73,7 +73,7 @@ fn a_snapshot_of_a_clone_keeps_an_inherited_block() {
 
 #[test]
 fn a_parent_is_deleted_only_once_its_clone_is_flat() {
-    needs(Guard::CloneKeepsParent, OneMoment, || {
+    needs(Guard::CloneKeepsParent, Progress, || {
         let (mut sim, snapshot, addr) = start(config())?;
         sim.write(0, BLOCK, Placement::Keep)?;
         sim.delete_snapshot(snapshot)?;
@@ -101,6 +101,21 @@ fn a_flatten_does_not_count_on_a_write_that_a_failover_may_undo() {
         is_inherited(&mut sim, 1, addr)?;
         sim.finish()
     });
+}
+
+#[test]
+fn a_resync_undoes_a_first_write_that_a_failover_has_dropped() -> Verdict {
+    let (mut sim, _, addr) = start(config())?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Cut(S0, S1)])?;
+    sim.call(0, addr, Op::Write(Placement::Uncached))?;
+    sim.run_for(ms(2))?;
+    sim.inject(&[Crash(Host::Node(0)), Crash(S0)])?;
+    is_inherited(&mut sim, 1, addr)?;
+    sim.repair()?;
+    sim.await_health()?;
+    is_inherited(&mut sim, 1, addr)?;
+    sim.finish()
 }
 
 #[test]

@@ -83,6 +83,9 @@ impl Shards {
         cx.host.ram_walk.advance(&cx.host.ram);
         let favoured = cx.disk.take_favoured();
         if !favoured.is_empty() {
+            // A clone's reads favour the blocks of snapshots too.
+            let placed = |addr| (cx.host.volumes.shard_of(addr, cx.host.shard_count), addr);
+            let favoured = Vec::from_iter(favoured.into_iter().map(placed));
             self.primaries().for_each(|primary| primary.share_favoured(cx, &favoured));
         }
     }

@@ -118,9 +118,9 @@ impl Primary {
     }
 
     /// Keeps the mirror's flash cache as warm as this server's, ready for a takeover.
-    pub fn share_favoured(&self, cx: &mut Cx<'_>, favoured: &[BlockAddr]) {
-        let own = favoured.iter().filter(|&&addr| cx.host.sharding.shard_of(addr) == self.shard);
-        let addrs: Vec<_> = own.copied().collect();
+    pub fn share_favoured(&self, cx: &mut Cx<'_>, favoured: &[(ShardId, BlockAddr)]) {
+        let own = favoured.iter().filter(|it| it.0 == self.shard);
+        let addrs: Vec<_> = own.map(|it| it.1).collect();
         if !addrs.is_empty() && self.log.has_mirror(cx) {
             self.log.tell(cx, self.log.partner(), ToMirror::Favour(addrs));
         }

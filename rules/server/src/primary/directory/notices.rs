@@ -115,7 +115,7 @@ impl Directory {
     /// Reads a block from flash to put it in RAM, unless that is already pointless.
     pub fn reload(&mut self, cx: &mut Cx<'_>, log: &Log, addr: BlockAddr, purpose: Purpose) {
         let version = cx.version(self.shard, addr);
-        if log.may_cache(cx.now) && log.is_current(cx, addr, version) && self.is_absent(cx, addr) {
+        if log.may_cache(cx.now) && log.shows(cx, addr, version) && self.is_absent(cx, addr) {
             cx.host.counters.reloads += 1;
             self.load(cx, addr, version, purpose);
         } else {

@@ -162,8 +162,7 @@ impl Directory {
         if !log.may_cache(cx.now) || self.is_releasing {
             return cx.turn_away(caller, Reply::Busy);
         }
-        let is_current =
-            log.is_current(cx, caller.addr, version) || !Guard::ReclaimNeedsVersion.holds();
+        let is_current = log.shows(cx, caller.addr, version) || !Guard::ReclaimNeedsVersion.holds();
         let may_have = is_current && self.is_absent(cx, caller.addr);
         let grant = may_have.then(|| self.grant(cx, log, caller, (version, checksum))).flatten();
         cx.host.counters.reclaims += u64::from(grant.is_some());
@@ -195,7 +194,7 @@ impl Directory {
         };
         // Any later copy in RAM or in a node stems from here, a reclaim, a claim or a write.
         let found = Found { addr, version, content: content.unwrap_or(*ZEROS) };
-        let is_current = log.is_current(cx, addr, version) || !Guard::LoadStillCurrent.holds();
+        let is_current = log.shows(cx, addr, version) || !Guard::LoadStillCurrent.holds();
         let is_absent = self.is_absent(cx, addr) || !Guard::LoadStillAbsent.holds();
         let is_reload = matches!(purpose, Purpose::Reload | Purpose::Warm);
         let landing = if is_reload { Landing::ReaderOrRam } else { Landing::Reader };
@@ -214,7 +213,7 @@ impl Directory {
         version: Version,
         why: LoadFailure,
     ) {
-        let is_final = why == LoadFailure::NoCopy && log.is_current(cx, addr, version);
+        let is_final = why == LoadFailure::NoCopy && log.shows(cx, addr, version);
         for reader in self.transits.take_readers(addr, version) {
             match is_final {
                 true => cx.reply(reader.caller, None, Reply::Failed(Failure::Corrupt)),

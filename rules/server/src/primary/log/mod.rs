@@ -186,15 +186,22 @@ impl Log {
         self.pending.get(version)
     }
 
-    /// Whether the block is at `version`, with no write on its way.
+    /// Whether the disk has the block at `version`, with no write on its way.
     pub fn is_current(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
-        // The blocks of a deleted volume look unwritten again.
-        !self.is_writing(addr)
-            && cx.version(self.shard, addr) == version
-            && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
+        cx.disk.version(self.shard, addr) == version && self.is_at_rest(cx, addr, version)
     }
 
-    /// That of the block's last ordered write, committed or not.
+    /// The same of the version that nodes are shown, which a clone may inherit.
+    pub fn shows(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
+        cx.version(self.shard, addr) == version && self.is_at_rest(cx, addr, version)
+    }
+
+    fn is_at_rest(&self, cx: &Cx<'_>, addr: BlockAddr, version: Version) -> bool {
+        // The blocks of a deleted volume look unwritten again.
+        !self.is_writing(addr) && (version != Version::ZERO || !is_deleted(&cx.host.volumes, addr))
+    }
+
+    /// That of the block's last ordered write, committed or not, or else what nodes are shown.
     pub fn last_version(&self, cx: &Cx<'_>, addr: BlockAddr) -> Version {
         let uncommitted = self.pending.of(addr).last().copied();
         uncommitted.unwrap_or_else(|| cx.version(self.shard, addr))
