@@ -12,7 +12,7 @@ use crate::{Op, Sim};
 
 const MOST_CLONES: usize = 4;
 /// So many reads at once get through the narrowest link in time.
-const BATCH: usize = 256;
+const BATCH: usize = 128;
 
 impl Sim {
     /// From now on the operators who work on snapshots also make, flatten and delete clones.

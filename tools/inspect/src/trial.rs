@@ -24,6 +24,8 @@ pub struct Trial {
     pub proved: BTreeSet<Suspicion>,
     /// How many suspicions came to nothing.
     pub cleared: u64,
+    /// The differences between two disks that a second scan has shown.
+    seen_again: BTreeSet<Suspicion>,
 }
 
 impl Trial {
@@ -38,6 +40,14 @@ impl Trial {
     pub fn recheck(&mut self, scan: &Scan, scan_began: Duration) -> BTreeSet<BlockAddr> {
         let recurring = scan.suspicions(scan);
         self.cleared += self.open.extract_if(.., |it, _| !recurring.contains(it)).count() as u64;
+        // A write on its way gives the same difference as its removal with a deleted snapshot, and a
+        // silent server can put seconds between the first two scans.
+        for (suspicion, since) in &mut self.open {
+            if matches!(suspicion, Suspicion::Diverged { .. }) && self.seen_again.insert(*suspicion)
+            {
+                *since = scan_began;
+            }
+        }
         let unlisted = self.unlisted().collect();
         let decided = self
             .open

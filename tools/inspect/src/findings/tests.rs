@@ -203,8 +203,18 @@ fn mirrors_that_differ_are_caught_even_while_writes_reach_both() {
         digests: BTreeMap::from([(ShardId(3), [vec![9, primary], vec![9, mirror]])]),
         ..Scan::default()
     };
-    let found = proved(&digests(0b01, 0b00), &digests(0b11, 0b10), IN_FLIGHT);
+    let after_three = |scans: [Scan; 3], times: [Duration; 2]| {
+        let mut trial = trial_of(&scans[0]);
+        scans[1..].iter().zip(times).for_each(|(scan, at)| _ = trial.recheck(scan, at));
+        Vec::from_iter(trial.proved)
+    };
+    let lasting = [digests(0b01, 0b00), digests(0b01, 0b00), digests(0b11, 0b10)];
+    let found = after_three(lasting, [Duration::ZERO, IN_FLIGHT]);
     assert_eq!(found, [Suspicion::Diverged { shard: ShardId(3), region: 1, difference: 1 }]);
     // Each time a different write is on its way to the mirror.
-    assert_eq!(proved(&digests(0b01, 0b00), &digests(0b11, 0b01), IN_FLIGHT), []);
+    let changing = [digests(0b01, 0b00), digests(0b01, 0b00), digests(0b11, 0b01)];
+    assert_eq!(after_three(changing, [Duration::ZERO, IN_FLIGHT]), []);
+    // The primary is the first to store a snapshot's marker, and much later the first to drop it.
+    let passing = [digests(0b01, 0b00), digests(0b00, 0b01), digests(0b00, 0b00)];
+    assert_eq!(after_three(passing, [IN_FLIGHT, 2 * IN_FLIGHT]), []);
 }
