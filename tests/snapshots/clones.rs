@@ -115,6 +115,42 @@ fn a_shrink_leaves_holes_in_a_clone_and_its_snapshots_keep_what_it_inherited() {
 }
 
 #[test]
+fn increments_and_rollbacks_of_a_clone_have_its_holes_and_nothing_of_a_flatten() {
+    let (cluster, db, copy) = cloned(2);
+    let export = |name: &str, earlier: Option<&str>| {
+        let since = earlier.map(|it| format!("--since {}", cluster.dir().join(it).display()));
+        let line = format!("volume export copy {}", since.unwrap_or_default());
+        cluster.onecopy(&line).arg(cluster.dir().join(name)).json()["data_blocks"].clone()
+    };
+    assert_eq!(export("0", None), 256);
+    cluster.onecopy("snapshot create copy@fresh").ok();
+    fill(&db, BLOCKS, 1, Placement::Uncached);
+    cluster.onecopy("snapshot rollback db@a --yes").ok();
+    fill(&copy, 0..8, 2, Placement::Keep);
+    copy.discard_range(8..16).unwrap();
+    cluster.onecopy("volume resize copy --size 1MiB --yes").ok();
+    cluster.onecopy("volume resize copy --size 4MiB").ok();
+    cluster.onecopy("volume flatten copy").ok();
+    cluster.onecopy("snapshot delete db@a --yes").ok();
+    assert_eq!(export("1", Some("0")), 8);
+    let import = |name, files: &[&str]| {
+        let call = cluster.onecopy(&format!("volume import {name}"));
+        files.iter().fold(call, |call, it| call.arg(cluster.dir().join(it))).ok();
+        exported(&cluster, name)
+    };
+    assert!(
+        import("one", &["0", "1"])
+            == [image(0..8, 2), zeros(8), image(16..128, 0), zeros(384)].concat()
+    );
+
+    cluster.onecopy("snapshot rollback copy@fresh --yes").ok();
+    let fresh = [image(BLOCKS, 0), zeros(256)].concat();
+    assert!(exported(&cluster, "copy") == fresh);
+    assert_eq!(export("2", Some("1")), 16 + 128);
+    assert!(import("two", &["0", "1", "2"]) == fresh);
+}
+
+#[test]
 fn cloning_flattening_and_deleting_the_parent_over_and_over_leaves_no_chain_and_no_space() {
     let (cluster, db) = filled(2);
     let mut parent = "db".to_owned();

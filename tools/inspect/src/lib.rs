@@ -51,8 +51,6 @@ pub use self::kept::{Aside, Keepers, Kept, KeptCopy, KeptKind, SETS_ASIDE, SetAs
 pub use self::last_copies::last_copies;
 pub use self::last_heard::{refusal_by, who_hears};
 pub use self::lister::{ListError, Lister, Listing, Outdated};
-pub use self::locate::{CachedCopy, Holder, Location, Tier, locate};
-pub use self::lister::{ListError, Lister, Listing};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate, locate_among};
 pub use self::lost_blocks::{LostBlocks, lost_blocks};
 pub use self::partner_disks::{PartnerDisks, partner_disks};

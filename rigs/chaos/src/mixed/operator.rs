@@ -3,15 +3,16 @@
 //! A fault may stop any command. So one round of them all must succeed before the faults, and another
 //! after them, or a run could pass without a snapshot.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
-use onecopy_inspect::{Flattening, SnapshotError, Snapshots};
+use onecopy_inspect::{Flattening, Lister, SnapshotError, Snapshots};
 use onecopy_wire::map::Volumes;
+use onecopy_wire::rewrite::Base;
 use onecopy_wire::version::ClusterVersion;
 use rand::{random_bool, random_range};
 
@@ -41,6 +42,8 @@ struct Operator {
     chain: Arc<Chain>,
     pairs: Vec<Pair>,
     clones: Vec<ThinClone>,
+    /// See [`check_changes`].
+    earlier: Option<(Base, u64)>,
 }
 
 /// What one command works with.
@@ -57,7 +60,8 @@ pub fn start(load: &mut MixedLoad, cli: &Cli) -> Result<()> {
         writer.write().ok();
         sleep(Duration::from_millis(5));
     });
-    let mut operator = Operator { file: cli.file.clone(), chain, pairs: vec![], clones: vec![] };
+    let mut operator =
+        Operator { file: cli.file.clone(), chain, pairs: vec![], clones: vec![], earlier: None };
     operator.whole_round().context("before the first fault")?;
     load.repeat_and_end(
         Library,
@@ -85,6 +89,7 @@ impl Operator {
                 self.make_clone(pair).ok();
             }
         }
+        check_changes(&self.file, &self.pairs, &mut self.earlier)?;
         let Some(clone) = any_of(&self.clones) else { return Ok(()) };
         self.clones[clone].change();
         if random_bool(0.2) {
@@ -215,4 +220,33 @@ impl Operator {
 
 fn any_of<T>(all: &[T]) -> Option<usize> {
     (!all.is_empty()).then(|| random_range(0..all.len()))
+}
+
+/// Lists the first volume's changes since an `earlier` pair, which may be gone, as an increment
+/// would. That pair's base comes with how many writes it had. The newest takes its place.
+fn check_changes(file: &Path, pairs: &[Pair], earlier: &mut Option<(Base, u64)>) -> Result<()> {
+    let Some((name, last)) = pairs.iter().rev().find_map(|it| Some((&it.name, it.seen?))) else {
+        return Ok(());
+    };
+    if earlier.as_ref().is_some_and(|it| it.1 >= last) {
+        return Ok(());
+    }
+    let file = ClusterFile::load(file)?;
+    let list = || {
+        let volumes = Control::new(&file).volumes().ok()?;
+        let id = volumes.snapshot_named(&format!("{}@{name}", Chain::VOLUMES[0]))?.1.id;
+        let mut lister = Lister::new(&file, Duration::from_secs(10)).ok()?;
+        let base = lister.base(id).ok()??;
+        let changed = earlier.as_ref().map(|it| lister.changed_since(&it.0)).transpose().ok()?;
+        Some((base, changed))
+    };
+    // A fault may stop it.
+    let Some((base, changed)) = list() else { return Ok(()) };
+    if let (Some((_, first)), Some(Ok(changed))) = (earlier.replace((base, last)), changed) {
+        let mut written = (first + 1..=last).map(Chain::place);
+        let missed = written.find(|&(volume, block)| volume == 0 && !changed.contains(block));
+        ensure!(missed.is_none(), "the changes from write {first} to {last} lack {missed:?}");
+        count("lists of changes checked", 1);
+    }
+    Ok(())
 }

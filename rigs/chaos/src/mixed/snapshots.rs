@@ -7,10 +7,6 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Result, bail, ensure};
 use onecopy_client::{BLOCK_SIZE, Client, Error, Failure, Options, Placement, Volume};
-use onecopy_cluster::{ClusterFile, Control};
-use onecopy_inspect::{Lister, Snapshots};
-use onecopy_wire::rewrite::Base;
-use rand::{random_bool, random_range};
 use rand::random_range;
 
 use super::callers::open_with;
@@ -96,7 +92,7 @@ impl Chain {
         u64::from_le_bytes(*page.first_chunk().expect("it is a block"))
     }
 
-    fn place(number: u64) -> (usize, u64) {
+    pub(super) fn place(number: u64) -> (usize, u64) {
         (number as usize % 2, number / 2 * 37 % Self::BLOCKS)
     }
 
@@ -105,42 +101,6 @@ impl Chain {
     }
 }
 
-/// A pair that was taken, the writes that it must have, and those that it has been seen to have.
-struct Pair {
-    name: String,
-    least: u64,
-    seen: Option<u64>,
-}
-
-pub fn start(load: &mut MixedLoad, cli: &Cli) -> Result<()> {
-    let chain = Arc::new(Chain::new(cli)?);
-    let writer = Arc::clone(&chain);
-    load.repeat(Library, move |_| {
-        writer.write().ok();
-        sleep(Duration::from_millis(5));
-    });
-    let (file, mut pairs, mut earlier) = (cli.file.clone(), Vec::new(), None);
-    load.repeat(Library, move |caller| {
-        // A fault may stop any of an operator's commands, and so does a version before 7.
-        take_or_delete(&file, &chain, &mut pairs).ok();
-        caller.attempt(|_| check_one(&chain, &mut pairs));
-        caller.attempt(|_| check_changes(&file, &pairs, &mut earlier));
-        sleep(Duration::from_millis(500));
-    });
-    Ok(())
-}
-
-fn take_or_delete(file: &Path, chain: &Chain, pairs: &mut Vec<Pair>) -> Result<()> {
-    let file = ClusterFile::load(file)?;
-    let (tool, volumes) =
-        (Snapshots::new(&file, Duration::from_secs(10)), Control::new(&file).volumes()?);
-    let both = Chain::VOLUMES.map(|name| volumes.named(name).expect("nobody deletes it").clone());
-    if pairs.len() < KEPT && (pairs.is_empty() || random_bool(0.7)) {
-        let (name, least) = (format!("after-{}", volumes.revision), chain.written());
-        tool.take(&both.map(|it| (it, name.clone())))?;
-        count("pairs of snapshots taken", 1);
-        pairs.push(Pair { name, least, seen: None });
-        return Ok(());
 /// `None` if a fault has kept the answer back.
 pub(super) fn answered<T>(name: &str, result: onecopy_client::Result<T>) -> Result<Option<T>> {
     match result {
@@ -149,33 +109,4 @@ pub(super) fn answered<T>(name: &str, result: onecopy_client::Result<T>) -> Resu
         Err(Error::Coordinators(_) | Error::Refused(_)) => Ok(None),
         Err(error) => bail!("{name}: {error}"),
     }
-}
-
-/// Lists the first volume's changes since an `earlier` pair, which may be gone, as an increment
-/// would. That pair's base comes with how many writes it had. The newest takes its place.
-fn check_changes(file: &Path, pairs: &[Pair], earlier: &mut Option<(Base, u64)>) -> Result<()> {
-    let Some((name, last)) = pairs.iter().rev().find_map(|it| Some((&it.name, it.seen?))) else {
-        return Ok(());
-    };
-    if earlier.as_ref().is_some_and(|it| it.1 >= last) {
-        return Ok(());
-    }
-    let file = ClusterFile::load(file)?;
-    let list = || {
-        let volumes = Control::new(&file).volumes().ok()?;
-        let id = volumes.snapshot_named(&format!("{}@{name}", Chain::VOLUMES[0]))?.1.id;
-        let mut lister = Lister::new(&file, Duration::from_secs(10)).ok()?;
-        let base = lister.base(id).ok()??;
-        let changed = earlier.as_ref().map(|it| lister.changed_since(&it.0)).transpose().ok()?;
-        Some((base, changed))
-    };
-    // A fault may stop it.
-    let Some((base, changed)) = list() else { return Ok(()) };
-    if let (Some((_, first)), Some(Ok(changed))) = (earlier.replace((base, last)), changed) {
-        let mut written = (first + 1..=last).map(Chain::place);
-        let missed = written.find(|&(volume, block)| volume == 0 && !changed.contains(block));
-        ensure!(missed.is_none(), "the changes from write {first} to {last} lack {missed:?}");
-        count("lists of changes checked", 1);
-    }
-    Ok(())
 }
