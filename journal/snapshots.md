@@ -96,4 +96,4 @@ One more run ended early, as a server vanished about when it was frozen. Neither
 
 ## What can follow
 
-A block's changes since a snapshot are its versions above the cut, so an increment needs only a listing that shows discards, and the cuts. A rollback writes those blocks forward. A thin clone reads its unwritten blocks as a snapshot's reader does.
+A block's changes since a snapshot are its versions above the cut, so an increment needs only a listing that shows discards, and the cuts. A rollback writes those blocks forward. A [thin clone](thin-clones.md) reads its unwritten blocks as a snapshot's reader does.

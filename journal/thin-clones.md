@@ -46,11 +46,35 @@ Exports, NBD's block status and a shrink then needed no change. A shrink discard
 
 ## Figures
 
-FIGURES
+**A plain volume,** at the commit that added clones and at the one before: `onecopy-compare goal one-hit` and `two-servers`, `--duration 2s`, `quick` builds in turn on 32 idle cores of an AMD EPYC. No clone existed.
+
+| four runs | before | after |
+|---|---|---|
+| one RAM hit at a time, mean µs | 31.9, 31.6, 27.9, 31.0 | 31.0, 25.1, 31.7, 33.1 |
+| flat out with 31% misses, CPU µs a read | 46.4, 45.2, 46.0, 49.4 | 48.1, 46.2, 47.9, 45.3 |
+| flat out, thousands of reads a second | 609, 625, 617, 570 | 349, 613, 592, 365 |
+
+The costs are within the noise. The two low rates are of runs that took 1.6 s longer at the same cost for each read, so something stalled. That is unexplained, and none of the four earlier runs had it.
+
+**A clone.** `cargo test --test snapshots -- --ignored --nocapture calls_in_a_clone` has it take turns with a plain volume: three servers, flushes of 500 µs and reads of 250 µs.
+These are medians of each run's first round, from a development build on three cores of a crowded host, so only a pair's ratio means much.
+
+| µs, plain / thin clone | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| RAM hit | 32 / 32 | 31 / 31 | 31 / 31 |
+| flash read, inherited | 362 / 369 | 367 / 373 | 355 / 373 |
+| a block's first write | 3,864 / 3,449 | 2,895 / 2,906 | 2,505 / 2,505 |
+| `volume clone` of 30 TB, ms: median and most of 30 | 27, 37 | 43, 59 | 41, 61 |
+| `volume flatten` of 128 MiB, s | 1.06 | 1.15 | 1.06 |
+
+A flat clone's reads were the same. Its first write took 0.86 to 0.95 times the plain one, only because the discard that follows it delays whichever write comes next.
+On that host a first write after a snapshot took 1.13, 1.19 and 1.15 times a plain one, against a goal of 1.25. So the store still does not hand the old slot over.
+
+**Faults.** One run of `chaos --mixed full` made 28 clones, flattened 31 times and read clones in full 143 times. Another found [an old false alarm of `audit`](bugs/1560-an-audit-met-a-marker-twice.md).
 
 ## Wrong guesses
 
-- *One function can say whether a block is current, for the cache and for a resync.* The resync compares the disk's version, which is zero, and was told 1. So it did not undo a first write that a failover had dropped, and that write came back.
+- *One function can say whether a block is current, for the cache and for a resync.* The resync compares the disk's version, which is zero, and was told 1. So it [did not undo a first write](bugs/1561-a-resync-kept-a-clones-dropped-write.md) that a failover had dropped, and that write came back.
   3,000 random seeds missed it, and a scenario for another guard found it.
 - *Only a term's gaps would take version 1 for a loss.* So did the check of a shard's first term, whose disk began at zero. One seed in 3,000 found it.
 - *The tools find a shard by the map.* `where`, `audit` and `recover` build theirs from the servers' statuses, with no volumes. With two servers either one answers, so only a test with three showed it.

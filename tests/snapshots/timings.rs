@@ -70,8 +70,12 @@ fn calls_with_100_snapshots_and_with_none() {
 }
 
 fn compare_calls(volumes: &[Volume; 2], blocks: &[u64], bytes: &[u8]) {
-    let read =
-        |source| move |it: &Volume, block| assert_eq!(it.scan(block).unwrap().source(), source);
+    // Two random blocks may be neighbours, and start a read-ahead.
+    let read = |source| {
+        move |it: &Volume, block| {
+            assert!([source, Source::Ahead].contains(&it.scan(block).unwrap().source()));
+        }
+    };
     let write = |it: &Volume, block| _ = it.write_with(block, bytes, Placement::Evict).unwrap();
     compare("flash read", volumes, blocks, read(Source::Flash));
     compare("first write", volumes, blocks, write);

@@ -173,7 +173,8 @@ fn a_snapshot_of_the_volume_under_transfers_is_a_sound_database_with_every_earli
         let image = cluster.dir().join(format!("image-{turn}"));
         cluster.onecopy(&format!("volume export db@{turn}")).arg(&image).ok();
         cluster.onecopy(&format!("volume import copy-{turn}")).arg(&image).ok();
-        for name in [format!("copy-{turn}"), format!("db@{turn}")] {
+        cluster.onecopy(&format!("volume clone db@{turn} thin-{turn}")).ok();
+        for name in [format!("copy-{turn}"), format!("thin-{turn}"), format!("db@{turn}")] {
             let (mut reader, said) = Shell::try_open(&file, &name);
             assert_eq!(said, "");
             assert_sound(&mut reader);
