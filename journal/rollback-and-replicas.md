@@ -41,6 +41,12 @@ What is left: a first round that is interrupted starts again. And ids are never 
 
 The lag under load has yet to be measured.
 
+## Under faults
+
+One NBD writer made numbered writes, a quarter of them zeros, so that any right image is exactly the first so many. Both clusters' servers and coordinators were killed 76 times and frozen 57 times in five minutes, and 35 of the commands were killed at random.
+24 chains of increments were imported, 8 replicas promoted and brought back, and 6 volumes rolled back. Each had a whole moment, no older than its last command's start. No command that was left alone failed.
+In the end both audits were clean, and the only snapshot was the replica's.
+
 ## What other systems got wrong
 
 | failure | test in `tests/snapshots` |

@@ -108,7 +108,9 @@ impl Pair {
         let volumes = volumes_of(&file)?;
         let others = volumes_of(&other).context("the other cluster cannot be used")?;
         let name = &options.name;
-        let source = volumes.named(name).ok_or_else(|| Refusal::NoSuchVolume(name.clone()))?;
+        let source = volumes
+            .named(name)
+            .ok_or_else(|| Final(Refusal::NoSuchVolume(name.clone()).to_string()))?;
         check_open(&volumes, source.id)?;
         let client = crate::block::open(&file, name)?.client().clone();
         let pairing = Pairing {
@@ -141,11 +143,11 @@ impl Pair {
         } else {
             let promoted = pairing_of(&volumes, source, (other.id, &record))
                 .filter(|it| it.promotions > follows.map_or(0, |it| it.promotions));
-            let promoted = promoted.with_context(|| {
-                format!(
+            let promoted = promoted.ok_or_else(|| {
+                Final(format!(
                     "the other cluster's {name} is no replica of this one, or has been promoted \
                      since; replicate in the other direction, or delete that volume"
-                )
+                ))
             })?;
             let bases = promoted.bases.clone().map(|[own, theirs]| [theirs, own]);
             let Pairing { promotions, taken_at, .. } = *promoted;

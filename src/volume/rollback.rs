@@ -67,7 +67,8 @@ pub fn run(
 pub fn promote(file: &ClusterFile, name: &str, flags: &Flags, global: &Global) -> Result<()> {
     let volumes = Control::new(file).volumes()?;
     let volume = volumes.named(name).ok_or_else(|| Refusal::NoSuchVolume(name.into()))?;
-    if volumes.closure(volume.id).is_some_and(|it| it.snapshot.is_some()) {
+    if volumes.closure(volume.id).ok_or_else(|| Refusal::NoReplica(name.into()))?.snapshot.is_some()
+    {
         flags.check(goal(&volumes, volume))?;
     }
     let mut rewriter = Rewriter::new(file, volume)?;
