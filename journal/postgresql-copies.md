@@ -62,3 +62,19 @@ boot id and host name, and with only another boot id once the original had run. 
 - "Holds other data" looked only at blocks 0 and 1.
 - `CREATE DATABASE` extends a fork without asking for a sync, because its later writes will ask. Ours go to the volume.
   Every extension now asks.
+
+## A copy of the volume
+
+A clone or an import has the original's settings and system identifier. Started beside it, it would archive another history under the same names, and consume its slots on a publisher or a primary.
+The skeleton now names the volume on which it last ran, so `rebuild` knows a copy. It is not in the head, which a start writes before it stores the edited settings: a crash in between would have left a copy that passes for an original.
+
+| default for a copy | verdict |
+|---|---|
+| Refuse until a role is named | Restores that follow 0.5.0's manual would stop. |
+| Always a new identity | An import that is meant as a restore or a standby would lose its slots and its identity for good. |
+| **A clone is separate. An import beside its attached original only has settings turned off** | Chosen. The second can be undone. |
+
+A new identifier cannot be written before recovery, as each segment's header has the old one. So `rebuild` recovers the copy in single-user mode, which starts no archiver, sender or worker.
+It then patches `pg_control` and the checkpoint's segment, and stores that segment as a file with an empty log, which is the state after a `move`. A new timeline alone lost on paper: the original's standbys would follow it.
+
+A rollback leaves a directory whose WAL goes on from the volume's. `onecopy_run` has the map's count of rollbacks, and another count is refused.

@@ -17,7 +17,14 @@
   It may also be in the piece before, if that is of the same run and later than the last checkpoint's redo point: two hosts' WAL parts only where a run begins, and a run that follows a crash makes a checkpoint there.
   The same case with `switch both refusable` fails without this. Zeros after the gap are covered by a unit test alone.
   Accepting only later pieces lost on paper: in 3 of 3 runs of the first case, the last gap reached the log's end.
-- **What that costs.** A gap with no such record is refused even with the right files. That case with `switch` alone is now expected to fail.
-  A record that ends just where the gap does would let it start, but another host's file can have one by chance. The search for a later piece may read whole chunks.
-- **Still open.** A test of this fix found that a gap inside a torn record is refused as before: `pg_gap_in_a_torn_record.py` is expected to fail. No checksum vouches for those bytes.
-  They could pass if the log never ends that record, but the start does not know that yet when it meets the gap. No fix was tried.
+- **What that cost.** A gap with no such record was refused even with the right files, and so was one inside a torn record, which no checksum vouched for.
+
+## A tally
+
+Both came from asking PostgreSQL's records to vouch for bytes. Now the log does: the shipper keeps a CRC-64 of all that it has read since it began or went back, and each block with 24 bytes to spare has it, with that origin.
+Local files fill a gap if their bytes lead from the last tally before it to the first after it. The block that shows a gap to be lost nearly always has room, as its count of stored blocks needs room too.
+
+- **What lost,** on paper. Letting a torn record pass on its pages' headers needs the log's end first, and ties nothing that precedes it to the right host.
+- **Earlier releases** pass over those bytes, and write zeros there. Their logs are still mended by records, with the limits above.
+- **Cost.** One more checksum of the WAL on the shipper's thread, which was not timed.
+- **Test.** `pg_gap_in_a_torn_record.py`, and `pg_gap_is_mended_from_a_wrong_file.py switch`, which no longer accepts a refusal of the right files.

@@ -92,7 +92,7 @@ fn assert_is_whole_on_the_volume(site: &Site) {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn one_command_moves_a_stock_instance_and_a_full_volume_leaves_it_as_it_was() {
-    let site = Site::new("64MiB");
+    let site = Site::new("32MiB");
     run_on_files(&site, Signal::INT);
     let line = format!("{AGENT} move --cluster cluster.toml --volume pg data-{FIRST}");
     fails(&mut site.command(&line), &["the volume is full"]);

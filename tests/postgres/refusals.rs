@@ -80,7 +80,7 @@ fn mistakes_in_the_set_up_are_named() {
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn an_imported_volume_of_an_earlier_release_is_not_refused_after_a_failed_start() {
-    let site = Site::new("64MiB");
+    let site = Site::new("32MiB");
     site.initdb(FIRST, "");
     // An import keeps the stamp, but neither the volume's id nor its blocks' versions.
     let label = format!("{:BLOCK_SIZE$}", "onecopy for PostgreSQL, format 1, stamp last");

@@ -14,11 +14,16 @@ const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 const STATE: &str = "SELECT count(*), sum(n) FROM fast; SELECT sum(n) FROM plain;
     SELECT sum(n) FROM late; SELECT gid FROM pg_prepared_xacts";
 
-/// The release's cluster, with the directories of the instance that came to this `end`.
-fn unpack(release: &str, end: &str) -> Site {
+/// The release's cluster, whose upgrade is not finalized, with a new volume of 1 GiB.
+pub fn site_of(release: &str) -> Site {
     let (dir, archive) = (scratch(), format!("{STORED}/postgres-{release}.tar.xz"));
     ok(Command::new("tar").current_dir(&dir).args(["--no-same-owner", "-xpf", &archive]));
-    let site = Site::on(TestCluster::in_dir(dir, &Spec::default()), "1GiB");
+    Site::on(TestCluster::in_dir(dir, &Spec::default()), "1GiB")
+}
+
+/// The same, with the directories of the instance that came to this `end`.
+fn unpack(release: &str, end: &str) -> Site {
+    let site = site_of(release);
     site.allow_volumes(&[end.into()]);
     let tablespace = format!("tablespace-{end}");
     for (from, to) in

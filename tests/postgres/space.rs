@@ -2,10 +2,13 @@
 
 use std::fs::File;
 
+use onecopy_client::{BLOCK_SIZE, Placement};
+use onecopy_wire::ZERO_BLOCK;
 use rustix::process::Signal;
 
 use crate::common::eventually;
 use crate::instance::{FIRST, Instance};
+use crate::releases::site_of;
 use crate::site::{Site, fails, ok, run};
 
 const MIB: u64 = 1 << 20;
@@ -60,14 +63,15 @@ fn vacuum_truncate_and_drops_give_space_back_and_it_reads_as_zeros() {
 
     site.sql("DROP TABLE t");
     await_used(&site, "DROP TABLE", empty);
-    let forks = site.sh(&format!("find data-{FIRST}/pg_tblspc -type f -name '[0-9]*' -size +0"));
+    let size: u64 = site.sql("SELECT pg_database_size('db')").parse().unwrap();
     ok(&mut site.psql(FIRST, "postgres", "DROP DATABASE db; DROP TABLESPACE volume"));
-    await_used(&site, "DROP DATABASE", empty - forks.lines().count() as u64 * MIB);
+    await_used(&site, "DROP DATABASE", empty - size);
 }
 
-/// Fills a volume with sequences, which take an extent each, and drops so many of them.
+/// Fills a volume with sequences, and drops so many of them. Each takes an extent, since the cluster
+/// may still go back to a release that knows no cells.
 fn start_with_room_for(extents: u32) -> (Site, Instance) {
-    let site = Site::new("1GiB");
+    let site = site_of("5f34b55b");
     site.initdb(FIRST, "autovacuum = off");
     let postgres = Instance::start(&site, FIRST);
     // The WAL then has chunks to use again, and takes none of that room.
@@ -161,4 +165,51 @@ fn recovery_repairs_files_whose_sizes_a_power_cut_has_set_back() {
     site.sql(&fill("shrank"));
     assert_eq!(site.sql("SELECT count(*) FROM grew; SELECT count(*) FROM shrank"), "18000\n9010");
     site.assert_amcheck_is_clean();
+}
+
+/// Runs a statement for each of the tables, whose number is its `%s`.
+fn on_small_tables(site: &Site, statement: &str) -> String {
+    let each = (1..=200).map(|n| statement.replace("%s", &n.to_string()));
+    ok(&mut site.psql(FIRST, "postgres", &Vec::from_iter(each).join(";")))
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn small_tables_share_extents_and_give_them_back_and_a_lost_list_of_those_is_noticed() {
+    let site = Site::new("256MiB");
+    site.initdb(FIRST, "autovacuum = off\nsynchronous_commit = off\nshared_buffers = 1MB");
+    let postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
+    sql("CREATE EXTENSION onecopy");
+    on_small_tables(&site, "CREATE TABLE t%s AS SELECT %s AS n");
+    sql("SET synchronous_commit = on; CREATE TABLE t (n int, filler text)");
+    let postgres = site.lose_host(postgres, Signal::KILL);
+    let rows = on_small_tables(&site, "TABLE t%s");
+    assert!(rows.lines().map(|it| it.parse::<u32>().unwrap()).eq(1..=200), "{rows}");
+
+    let before = used(&site);
+    on_small_tables(&site, "DROP TABLE t%s");
+    await_used(&site, "DROP TABLE", before - 5 * MIB);
+    assert_eq!(sql(&format!("{}; SELECT count(*) FROM t", fill("t"))), "9000");
+    postgres.end(Signal::INT);
+
+    // The first list of cells has the catalogs'.
+    let (volume, mut list) = (site.attach(), [0; BLOCK_SIZE]);
+    let block =
+        (64..96).find(|&it| volume.read_uncached(it, &mut list).is_ok() && list != ZERO_BLOCK);
+    let block = block.unwrap();
+    let lost = format!("it has lost block {block}");
+    volume.close();
+    let write = |list| site.attach().write(block, list, Placement::Uncached).unwrap();
+    write(&ZERO_BLOCK);
+    site.assert_refused(FIRST, &[&lost]);
+    // The count of its writes is in its last entry that names no fork.
+    let mut older = list;
+    let entry = older.chunks_mut(16).rfind(|entry| entry[15] >> 4 < 4).unwrap();
+    entry[..8].copy_from_slice(&1_u64.to_le_bytes());
+    write(&older);
+    site.assert_refused(FIRST, &[&lost, "has an older one"]);
+    write(&list);
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(sql("SELECT count(*) FROM t"), "9000");
 }

@@ -5,6 +5,8 @@
 #include "catalog/pg_control.h"
 #include "miscadmin.h"
 #include "pgstat.h"
+#include "postmaster/walsummarizer.h"
+#include "replication/slot.h"
 #include "storage/bufmgr.h"
 #include "storage/ipc.h"
 #include "utils/guc.h"
@@ -15,6 +17,11 @@ StaticAssertDecl(offsetof(ControlFileData, xlog_seg_size) == 228, "a conversion 
 StaticAssertDecl(offsetof(ControlFileData, state) == 16 && offsetof(ControlFileData, checkPointCopy.redo) == 40 &&
 				 offsetof(ControlFileData, checkPointCopy.ThisTimeLineID) == 48 &&
 				 offsetof(ControlFileData, minRecoveryPointTLI) == 144,
+				 "the agent reads them from there");
+StaticAssertDecl(offsetof(ControlFileData, crc) == 288, "a new identity writes it there");
+StaticAssertDecl(offsetof(ReplicationSlotPersistentData, database) == 64 &&
+				 offsetof(ReplicationSlotPersistentData, restart_lsn) == 80 &&
+				 offsetof(ReplicationSlotPersistentData, confirmed_flush) == 96,
 				 "the agent reads them from there");
 
 /* Of the postmaster, and in no header. */
@@ -39,6 +46,13 @@ static Failure
 try_start(bool is_restart, bool *is_refused)
 {
 	char		program[MAXPGPATH];
+	Retention	retention = {
+		.archives = XLogArchiveMode != ARCHIVE_MODE_OFF,
+		.summarizes = summarize_wal,
+		.least = (uint64) wal_keep_size_mb << 20,
+		.most_for_slots = max_slot_wal_keep_size_mb < 0 ? PG_UINT64_MAX : (uint64) max_slot_wal_keep_size_mb << 20,
+		.most_recycled = (uint64) max_wal_size_mb << 20,
+	};
 
 	/* Relations that skip the WAL would have no size after a crash. */
 	if (wal_level == WAL_LEVEL_MINIMAL)
@@ -46,7 +60,7 @@ try_start(bool is_restart, bool *is_refused)
 	join_path_components(program, my_exec_path, "../onecopy-postgres-agent");
 	canonicalize_path(program);
 	return onecopy_start(&agent, program, cluster_path(), volume_name(), NBuffers, is_restart,
-						 XLogArchiveMode != ARCHIVE_MODE_OFF, ShutdownIsPending, is_refused);
+						 &retention, ShutdownIsPending, is_refused);
 }
 
 static void
@@ -115,7 +129,13 @@ save_files(bool with_relations)
 		WAIT_FOR(WAIT_SYNC, check(ERROR, onecopy_sync(agent)));
 		pgstat_count_io_op_time(IOOBJECT_RELATION, IOCONTEXT_NORMAL, IOOP_FSYNC, started, 1);
 	}
-	WAIT_FOR(WAIT_SYNC, check(PANIC, onecopy_save_files(agent, with_relations)));
+	WAIT_FOR(WAIT_SYNC, check(PANIC, onecopy_save_files(agent, with_relations ? SCOPE_ALL : SCOPE_FILES)));
+}
+
+static void
+save_slots(void)
+{
+	WAIT_FOR(WAIT_SYNC, check(PANIC, onecopy_save_files(agent, SCOPE_SLOTS)));
 }
 
 /* The postmaster also changes files while it has no agent. */
@@ -177,11 +197,15 @@ const VolumeInstance onecopy_instance = {
 	.end_transaction = end_transaction,
 	.save_control = save_control,
 	.save_files = save_files,
+	.save_slots = save_slots,
 	.begin_change = begin_change,
 	.end_change = end_change,
 	.write_page = write_page,
 	.check_part = check_part,
+	.only_keeps_wal = only_keeps_wal,
+	.fetch_wal = fetch_wal,
 	.wal_agrees = wal_agrees,
+	.first_lost_wal = first_lost_wal,
 	.report_overwritten = report_overwritten,
 	.end_recovery = drop_deleted_orphans,
 	.drop_database = drop_database,

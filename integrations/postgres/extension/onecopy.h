@@ -17,11 +17,13 @@ typedef struct { uint32 tablespace, database, relation, number; } Fork;
 typedef struct { Fork fork; uint32 block; } PageId;
 typedef struct { const void *start; size_t length; } Bytes;
 typedef struct { uint32 timeline; uint64 start, end; } WalRange;
+typedef struct { bool archives, summarizes; uint64 least, most_for_slots, most_recycled; } Retention;
+typedef enum { SCOPE_SLOTS, SCOPE_FILES, SCOPE_ALL } Scope;
 /* NULL, or a message that lasts until the next failure. */
 typedef const char *Failure;
 
 extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
-							 const char *volume, uint32 buffers, bool is_restart, bool archives,
+							 const char *volume, uint32 buffers, bool is_restart, const Retention *,
 							 bool (*gives_up) (void), bool *is_refused);
 extern bool onecopy_is_gone(Agent *);
 extern Failure onecopy_last_words(Agent *);
@@ -53,7 +55,10 @@ extern bool onecopy_try_await_wal(Agent *, uint64 end);
 extern uint64 onecopy_await_wal(Agent *, uint64 end);
 extern void onecopy_commit(Agent *, uint64 end);
 extern Failure onecopy_save_control(Agent *, const void *control, size_t size);
-extern Failure onecopy_save_files(Agent *, bool with_relations);
+extern Failure onecopy_save_files(Agent *, Scope);
+extern bool onecopy_only_keeps_wal(Agent *, uint64 segment);
+extern uint64 onecopy_first_lost_wal(Agent *, uint32 timeline, uint64 start, uint64 end);
+extern Failure onecopy_fetch_wal(Agent *, uint64 segment);
 extern void onecopy_begin_change(Agent *, Bytes path);
 extern void onecopy_end_change(Agent *, Bytes path, PathChange);
 extern int	onecopy_write_page(Agent *, Bytes path, int fd, Bytes, uint64 offset);
@@ -94,6 +99,9 @@ extern void follow_wal(TimeLineID, XLogRecPtr from);
 extern void found_wal(XLogRecPtr end);
 extern void seal_wal(const char *pages, XLogRecPtr start, XLogRecPtr end);
 extern bool wal_agrees(TimeLineID, XLogRecPtr start, const char *bytes, size_t size);
+extern bool only_keeps_wal(XLogRecPtr segment);
+extern XLogRecPtr first_lost_wal(TimeLineID, XLogRecPtr start, XLogRecPtr end);
+extern void fetch_wal(XLogRecPtr segment);
 extern void sync_wal(XLogRecPtr end);
 extern XLogRecPtr await_wal(XLogRecPtr end);
 extern void end_transaction(XLogRecPtr record_end);

@@ -1,8 +1,8 @@
 """A host is cut off, writes WAL that never reaches the volume, and dies. The instance is rebuilt on a second host, commits and crashes.
 Both copies of the log's last block rot. The first host rebuilds, copies its own pg_wal in and starts. Then the same is done with the second's.
 Must hold (PG3, PG5): each has the commit or is refused, and the second has it, as its pg_wal is whole.
-Usage: SCRIPT BINARY PG_PREFIX [switch] [both] [refusable] [control]. With `switch` the commit begins a segment. With `both` the first host switches too,
-so its files agree up to the gap. With `refusable` the second may be refused too. In the control the first host writes nothing more."""
+Usage: SCRIPT BINARY PG_PREFIX [switch] [both] [control]. With `switch` the commit begins a segment. With `both` the first host switches too,
+so its files agree up to the gap. In the control the first host writes nothing more."""
 
 from pg_rotting import *
 
@@ -61,8 +61,7 @@ for pg in old, new:
     answers.append(pg.ask("select count(*) from t") if pg.control("start") else "no start")
     print(pg.name, answers[-1], log_lines(pg, "FATAL", "PANIC", "of the WAL"))
     pg.control("stop", "-mimmediate")
-is_refused = answers[1] == "no start" and bool(log_lines(new, "of its WAL is missing"))
 verdict(
-    answers[0] != "0" and (answers[1] == "1" or ("refusable" in sys.argv and is_refused)),
+    answers[0] != "0" and answers[1] == "1",
     f"of 1 row, the old directory has {answers[0]}, and then the last has {answers[1]}",
 )

@@ -8,6 +8,9 @@ small_cluster()
 oc("volume", "create", "pg", "--size", "980MiB", check=True)
 pg = Postgres("data", volume="pg", settings="autovacuum = off").start()
 ROWS = "select n, repeat('x', 500) from generate_series(1, {}) n"
+# It takes most of the room, and writes no WAL. The load's and its VACUUM's must fit what is kept for the WAL.
+pg.do("create unlogged table ballast (n int, body text) with (fillfactor = 10)")
+pg.do("insert into ballast " + ROWS.format(92000))
 for table in "old", "loaded":
     pg.do(f"create table {table} (n int primary key, body text) with (fillfactor = 10)")
 pg.do("insert into old " + ROWS.format(2000))

@@ -33,7 +33,7 @@ use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_si
 use signal_hook::consts::SIGQUIT;
 
 use crate::attachment::Occupied;
-use crate::instance::{Instance, Start};
+use crate::instance::{Instance, Role, Start, room};
 use crate::relay::Relay;
 use crate::space::keeper;
 
@@ -48,7 +48,12 @@ static IS_LEAVING: AtomicBool = AtomicBool::new(false);
 #[command(version)]
 enum Command {
     /// Make a data directory from a volume alone. `pg_ctl start` then recovers it
-    Rebuild(Place),
+    Rebuild {
+        #[command(flatten)]
+        place: Place,
+        #[command(flatten)]
+        copy: CopyArgs,
+    },
     /// Move a stopped instance, or a base backup, onto an empty volume
     Move(Place),
     #[command(hide = true)]
@@ -68,18 +73,49 @@ struct Place {
     directory: PathBuf,
 }
 
+/// What a copy of an instance's volume becomes.
+#[derive(Args)]
+struct CopyArgs {
+    /// Make the copy an instance with a new identity, as a clone is by default
+    #[arg(long, group = "role")]
+    separate: bool,
+    /// Make the copy a standby of the instance that this connection string leads to
+    #[arg(long, group = "role", value_name = "CONNINFO")]
+    standby_of: Option<String>,
+    /// The standby's replication slot on that instance
+    #[arg(long, requires = "standby_of", value_name = "NAME")]
+    slot: Option<String>,
+    /// Let the copy take the original's place, with its archive and its slots
+    #[arg(long, group = "role")]
+    as_original: bool,
+}
+
+impl CopyArgs {
+    fn role(self) -> Option<Role> {
+        match self.standby_of {
+            Some(primary) => Some(Role::Standby { primary, slot: self.slot.unwrap_or_default() }),
+            None if self.separate => Some(Role::Separate),
+            None => self.as_original.then_some(Role::Original),
+        }
+    }
+}
+
 fn main() -> Result<()> {
-    let (place, command): (_, fn(&_, &_, &_) -> _) = match Command::parse() {
+    let (place, copy) = match Command::parse() {
         Command::Serve { cluster, volume, postmaster } => {
             return serve(&cluster, &volume, postmaster);
         }
-        Command::Rebuild(place) => (place, instance::rebuild),
-        Command::Move(place) => (place, instance::move_onto),
+        Command::Rebuild { place, copy } => (place, Some(copy)),
+        Command::Move(place) => (place, None),
     };
     ensure!(!rustix::process::geteuid().is_root(), "run this as PostgreSQL's user, not as root");
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
-    command(&path::absolute(place.cluster)?, &place.volume, &place.directory)
-        .with_context(|| format!("volume {:?}", place.volume))?;
+    let (cluster, directory) = (path::absolute(place.cluster)?, path::absolute(&place.directory)?);
+    let outcome = match copy {
+        Some(copy) => instance::rebuild(&cluster, &place.volume, &directory, copy.role()),
+        None => instance::move_onto(&cluster, &place.volume, &directory),
+    };
+    outcome.with_context(|| format!("volume {:?}", place.volume))?;
     println!("Start it with `pg_ctl -D {} start`.", place.directory.display());
     Ok(())
 }
@@ -110,17 +146,18 @@ fn serve(path: &str, name: &str, postmaster: u32) -> Result<()> {
             None => thread::sleep(Duration::from_millis(1)),
         }
     };
-    let Request::Start { is_restart, archives } = start.request else {
+    let Request::Start { is_restart, retention } = start.request else {
         unreachable!("it is first")
     };
-    match start_up(channel, path, name, Start { is_restart, archives }) {
+    match start_up(channel, path, name, Start { is_restart, retention }) {
         Ok((volume, relay)) => {
             is_starting.store(false, SeqCst);
             start.reply(anyhow::Ok(Reply::Done));
             let Err(error) = relay.run();
-            stop(&volume, channel, &error)
+            stop(&volume, channel, error)
         }
         Err(error) => {
+            let error = room::note_if_full(error);
             start.reply(Err(&error));
             process::exit(if may_pass(&error) { CRASH } else { REFUSED })
         }
@@ -151,10 +188,11 @@ fn start_up(
     let Instance { volume, space, saver, register, shipper } =
         Instance::start(&file, name, channel, start).with_context(|| format!("volume {name:?}"))?;
     leave_on_signal(volume.clone())?;
-    let saver = spawn("saver", &volume, channel, |letters| saver.serve(letters))?;
     let kept = space.clone();
     let keeper =
         spawn("keeper", &volume, channel, move |letters| keeper::run(&kept, channel, letters))?;
+    let woken = keeper.clone();
+    let saver = spawn("saver", &volume, channel, move |letters| saver.serve(letters, &woken))?;
     let register =
         spawn("register", &volume, channel, move |letters| register.serve(letters, &saver))?;
     let relay = Relay::new(volume.clone(), channel, (space, keeper), register)?;
@@ -180,7 +218,7 @@ fn spawn<T: Send + 'static>(
     let (volume, (sender, requests)) = (volume.clone(), crossbeam_channel::bounded(SLOTS));
     thread::Builder::new().name(name.into()).spawn(move || {
         let Err(error) = run(&requests);
-        stop(&volume, channel, &error)
+        stop(&volume, channel, error)
     })?;
     Ok(sender)
 }
@@ -203,11 +241,12 @@ fn log(message: impl Display) {
     let _ = writeln!(io::stderr(), "onecopy: {message}");
 }
 
-fn stop(volume: &EngineVolume, channel: &Channel, error: &anyhow::Error) -> ! {
+fn stop(volume: &EngineVolume, channel: &Channel, error: anyhow::Error) -> ! {
     static FIRST: Once = Once::new();
     while IS_LEAVING.load(SeqCst) {
         thread::park();
     }
+    let error = room::note_if_full(error);
     FIRST.call_once(|| channel.last_words().set(&format!("{error:#}")));
     log(format_args!("{error:#}"));
     if let (Lease::Ended, Some(postmaster)) = (volume.lease(), getppid()) {

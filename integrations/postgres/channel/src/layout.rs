@@ -9,6 +9,8 @@ pub const CONTROL: &str = "global/pg_control";
 pub const GUARD: &str = "recovery.conf";
 pub const WAL: &str = "pg_wal";
 pub const SLOTS: &str = "pg_replslot";
+/// What logical decoding starts from.
+pub const SNAPSHOTS: &str = "pg_logical/snapshots";
 pub const TABLESPACES: &str = "pg_tblspc";
 /// A tablespace's subdirectory, which has this name in every release of PostgreSQL 17.
 pub const CONTENTS: &str = "PG_17_202406281";
@@ -80,7 +82,7 @@ pub fn checked(path: &str) -> Checked {
         }
         // Several processes replace and remove these at once, so their letters come in any order.
         // Each has a checksum of its own, and decoding does without one that is missing.
-        _ if path.starts_with("pg_logical/snapshots/") => Checked::Nothing,
+        _ if path.starts_with(SNAPSHOTS) => Checked::Nothing,
         // These grow for as long as a table is rewritten.
         _ if path.starts_with("pg_logical/mappings/") => Checked::Pages,
         _ if SLRUS.iter().any(|it| path.starts_with(it)) => Checked::Pages,

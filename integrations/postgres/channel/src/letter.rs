@@ -42,7 +42,7 @@ impl Display for PageId {
 #[allow(missing_docs, reason = "each variant explains its fields")]
 pub enum Request {
     /// Is answered once the agent has attached the volume, and made the data directory from it.
-    Start { is_restart: bool, archives: bool },
+    Start { is_restart: bool, retention: Retention },
     /// Reads into the letter, for a shared buffer or for one use.
     Read { page: PageId, buffer: Option<u32> },
     /// Writes the letter's bytes, which may also stay in a shared buffer.
@@ -67,8 +67,10 @@ pub enum Request {
     DropDatabase { tablespace: u32, database: u32 },
     /// Stores the start of `pg_control`, which is in the letter's bytes.
     SaveControl { length: u32 },
-    /// Stores the data directory's files, and perhaps the list of its relations.
-    SaveFiles { with_relations: bool },
+    /// Stores this part of the data directory.
+    SaveFiles(Scope),
+    /// Is answered once the files of the segment that starts at this LSN have what the volume has.
+    Fetch { segment: u64 },
     /// Says how a change of the letter's path has ended.
     Changed(Change),
     /// Is answered if this part of the letter's path should have this checksum.
@@ -77,6 +79,34 @@ pub enum Request {
     Seals { timeline: u32, lsn: u64, count: u32 },
     /// Says that the letter's path does not fit its seals. It ends the agent.
     Overwritten,
+}
+
+/// The settings that say which WAL is kept. Sizes are in bytes.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retention {
+    /// Whether `archive_mode` is set.
+    pub archives: bool,
+    /// Whether `summarize_wal` is.
+    pub summarizes: bool,
+    /// `wal_keep_size`.
+    pub least: u64,
+    /// `max_slot_wal_keep_size`, or all ones.
+    pub most_for_slots: u64,
+    /// `max_wal_size`.
+    pub most_recycled: u64,
+}
+
+/// How much of a data directory is stored. It is as in the extension.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Scope {
+    /// The replication slots, and what their decoding starts from.
+    Slots,
+    /// All but the bulk.
+    Files,
+    /// The list of relations too.
+    All,
 }
 
 /// What PostgreSQL has done to a path.

@@ -22,7 +22,7 @@ pub use changes::Changes;
 pub use confirmed::Confirmed;
 pub use counters::{Counter, Counters};
 pub use last_words::LastWords;
-pub use letter::{Change, Fork, Letter, PageId, Reply, Request};
+pub use letter::{Change, Fork, Letter, PageId, Reply, Request, Retention, Scope};
 pub use memory::{Channel, Inbox, Posted, SLOTS, Slot};
 pub use wal::{Seal, Wal, Watermark};
 

@@ -66,6 +66,8 @@ pub struct Wal {
     pub stored: Watermark,
     /// Local files have been flushed from `stored` up to here.
     pub synced: Watermark,
+    /// The files of segments that start before this LSN must be fetched before they are read.
+    pub backlog: Watermark,
     timeline: AtomicU32,
     origin: AtomicU64,
     lead: AtomicU64,

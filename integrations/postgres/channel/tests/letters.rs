@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::os::fd::AsFd;
 use std::{io, iter, thread};
 
-use onecopy_postgres_channel::{Channel, Fork, PageId, Reply, Request, SLOTS};
+use onecopy_postgres_channel::{Channel, Fork, PageId, Reply, Request, SLOTS, Scope};
 
 const BACKENDS: u32 = 4;
 const ROUNDS: u32 = 2048;
@@ -67,7 +67,7 @@ fn reads_and_writes_that_pile_up_leave_room_for_other_requests() {
     let (channel, page) = (Channel::create(0).unwrap(), page(0, 0));
     let _stuck = [Request::Read { page, buffer: None }, Request::Write { page, buffer: None }]
         .map(|request| Vec::from_iter(iter::from_fn(|| channel.slot(request))));
-    assert!(channel.slot(Request::SaveFiles { with_relations: false }).is_some());
+    assert!(channel.slot(Request::SaveFiles(Scope::Files)).is_some());
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::{ptr, slice};
 
 use onecopy_os::clock;
-use onecopy_postgres_channel::{Counter, Fork, PageId, Request, Wal};
+use onecopy_postgres_channel::{Counter, Fork, PageId, Request, Retention, Scope, Wal};
 use onecopy_wire::Block;
 
 use crate::agent::{Agent, GivesUp};
@@ -60,7 +60,7 @@ unsafe extern "C" fn onecopy_start(
     volume: *const c_char,
     buffers: u32,
     is_restart: bool,
-    archives: bool,
+    retention: &Retention,
     gives_up: extern "C" fn() -> bool,
     is_refused: &mut bool,
 ) -> Failure {
@@ -71,7 +71,8 @@ unsafe extern "C" fn onecopy_start(
         Ok(started) => started,
         Err(error) => return report(Err(error)),
     };
-    let outcome = started.await_volume(Request::Start { is_restart, archives }, || gives_up());
+    let start = Request::Start { is_restart, retention: *retention };
+    let outcome = started.await_volume(start, || gives_up());
     *is_refused = outcome.is_err() && !gives_up() && started.was_refused();
     report(outcome.map(|()| *agent = Some(Box::new(started))))
 }
@@ -259,8 +260,23 @@ unsafe extern "C" fn onecopy_save_control(
 }
 
 #[unsafe(no_mangle)]
-extern "C" fn onecopy_save_files(agent: &Agent, with_relations: bool) -> Failure {
-    report(agent.call(Request::SaveFiles { with_relations }))
+extern "C" fn onecopy_save_files(agent: &Agent, scope: Scope) -> Failure {
+    report(agent.call(Request::SaveFiles(scope)))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_fetch_wal(agent: &Agent, segment: u64) -> Failure {
+    report(agent.call(Request::Fetch { segment }))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_first_lost_wal(agent: &Agent, timeline: u32, start: u64, end: u64) -> u64 {
+    agent.first_lost(timeline, start..end).unwrap_or(end)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_only_keeps_wal(agent: &Agent, segment: u64) -> bool {
+    segment < agent.channel.wal().backlog.get()
 }
 
 #[unsafe(no_mangle)]

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 
 use onecopy_postgres_channel::{Request, Seal};
@@ -43,6 +44,13 @@ impl Agent {
             }
         }
         Ok(true)
+    }
+
+    /// The LSN of the first page in this range of one segment, of which the volume has lost a part.
+    pub fn first_lost(&self, timeline: u32, range: Range<u64>) -> Option<u64> {
+        let mut pages = (range.start - range.start % PAGE..range.end).step_by(BLOCK_SIZE);
+        let seals = self.seals(timeline, range.start, pages.clone().count());
+        pages.nth(seals.iter().position(|&it| it == Seal::LOST)?)
     }
 
     /// Whether the volume's WAL leaves the segment before this page. Nothing reads the rest, in which

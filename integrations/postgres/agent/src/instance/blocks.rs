@@ -1,7 +1,6 @@
 //! Reads and writes many blocks at once, past storage RAM.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::thread;
 use std::time::Duration;
 
@@ -107,7 +106,7 @@ impl Blocks {
         (0..self.queue.in_flight()).try_for_each(|_| self.collect())
     }
 
-    pub fn read(&mut self, blocks: Range<u64>) -> Result<Vec<u8>> {
+    pub fn read(&mut self, blocks: impl IntoIterator<Item = u64>) -> Result<Vec<u8>> {
         self.gather(&Vec::from_iter(blocks))?.whole()
     }
 

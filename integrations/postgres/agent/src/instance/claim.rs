@@ -6,6 +6,8 @@
 use anyhow::{Result, bail, ensure};
 use onecopy_client::{Access, ClusterFile, EngineOptions, EngineVolume};
 use onecopy_cluster::Control;
+use onecopy_wire::map::ClusterMap;
+use onecopy_wire::version::ClusterVersion;
 
 use super::REBUILD;
 use super::convert::{self, OTHER_MOMENT, Stamp};
@@ -35,11 +37,21 @@ fn other_volume() -> String {
     )
 }
 
+/// The directory's WAL goes on from the volume's, so recovery would replay what was rolled back.
+pub fn check_rollbacks(map: &ClusterMap, run: &Run) -> Result<()> {
+    ensure!(
+        map.volumes.rollbacks(run.volume.1) == run.rollbacks,
+        "it was rolled back since this data directory used it; make a new one with {REBUILD}"
+    );
+    Ok(())
+}
+
 /// What the working directory has to show.
 pub struct Claim {
     pub run: Run,
     pub outside: Outside,
     pub losses: Losses,
+    pub version: ClusterVersion,
     progress: Progress,
     /// An earlier release's, until the directory is converted.
     pub stamp: Option<Stamp>,
@@ -72,11 +84,14 @@ impl Claim {
             bail!(if is_instance { other_directory() } else { OTHER_DATA.into() });
         }
         let has_begun = known.is_some();
-        let run = known.unwrap_or_else(|| Run::draft(id));
+        let map = Control::new(file).map()?;
+        let run = known.unwrap_or_else(|| Run::draft(id, map.volumes.rollbacks(about.id)));
         ensure!(run.volume == id, other_volume());
+        check_rollbacks(&map, &run)?;
         let progress = progress.unwrap_or_default();
         let losses = losses::check(file, progress.losses.as_ref())?;
-        let this = Self { run, outside, losses, progress, stamp, is_restart };
+        let version = map.version;
+        let this = Self { run, outside, losses, version, progress, stamp, is_restart };
         match (&about.attachment, &this.stamp) {
             (None, stamp) => {
                 this.check(&Label::read(&reader)?, about.blocks)?;
@@ -99,6 +114,11 @@ impl Claim {
             }
         }
         Ok(this)
+    }
+
+    /// Whether the directory has not run since `rebuild` made it.
+    pub fn is_rebuilt(&self) -> bool {
+        self.progress.builder.is_some()
     }
 
     /// A server that was away during the `rebuild` would take seconds to count that as ended.

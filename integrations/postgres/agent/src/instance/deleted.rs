@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use onecopy_os::durable;
 
 use super::head::Head;
-use super::layout::{Kind, WAL, children, kind};
+use super::layout::{Kind, SLOTS, WAL, children, kind};
 use super::skeleton::Skeleton;
 use super::wal::{Segments, history};
 
@@ -40,6 +40,15 @@ impl Deleted {
         {
             crate::log(format_args!("deleted orphans stay, as {LIST} cannot be written: {error}"));
         }
+    }
+
+    /// Removes the slots among them again. Call it only where their deletion must have been meant.
+    pub fn drop_slots(&self) -> Result<()> {
+        for path in self.0.iter().filter(|it| Path::new(it).parent() == Some(SLOTS.as_ref())) {
+            crate::log(format_args!("dropping {path}, which was deleted"));
+            fs::remove_dir_all(path).with_context(|| format!("cannot remove {path}"))?;
+        }
+        Ok(())
     }
 
     /// A promotion that is cut short leaves the history of a timeline that never began, and perhaps

@@ -19,6 +19,8 @@ const REDO: usize = 40;
 const TIMELINE: usize = 48;
 /// Where it has the timeline of the point that recovery must reach.
 const RECOVERY_TIMELINE: usize = 144;
+/// Where it has the checksum of all before.
+const CHECKSUM: usize = 288;
 /// The states after a clean stop of a primary and of a standby.
 const SHUT_DOWN: [u32; 2] = [1, 2];
 
@@ -66,6 +68,13 @@ impl Head {
         self.timeline().max(u32::from_ne_bytes(self.control_field(RECOVERY_TIMELINE)))
     }
 
+    /// Gives `pg_control` another identifier of the system, which is its first field.
+    pub fn set_identifier(&mut self, identifier: u64) {
+        self.control[..8].copy_from_slice(&identifier.to_ne_bytes());
+        let checksum = onecopy_wire::crc32c(&self.control[..CHECKSUM]);
+        self.control[CHECKSUM..][..4].copy_from_slice(&checksum.to_ne_bytes());
+    }
+
     /// All of `pg_control`.
     pub fn control_file(&self) -> Vec<u8> {
         [&self.control, &ZERO_BLOCK[self.control.len()..]].concat()
@@ -78,7 +87,7 @@ impl Head {
     pub fn write(&mut self, Blocks { volume, space, .. }: &Blocks) -> Result<()> {
         self.blocks = volume.blocks();
         // 0.4.0 passes over it, and leaves zeros in its place.
-        let trailer = space.placement().list_writes.len();
+        let trailer = space.placement().list_writes.of_extents.len();
         let mut block = postcard::to_extend(&(&*self, trailer), [PRODUCT, HEAD].concat())?;
         assert!(block.len() <= BLOCK_SIZE, "pg_control fits a sector");
         block.resize(BLOCK_SIZE, 0);

@@ -1,5 +1,6 @@
 //! Finds the paths in a data directory, which start at the working directory.
 
+use std::ops::Range;
 use std::{fs, io};
 
 use anyhow::{Context, Result};
@@ -17,6 +18,11 @@ pub fn children(directory: &str) -> Result<Vec<String>> {
         }
     }
     Ok(paths)
+}
+
+/// The paths in a directory and below it, among sorted ones.
+pub fn inside(directory: &str) -> Range<String> {
+    format!("{directory}/")..format!("{directory}0")
 }
 
 pub fn unless_missing<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {

@@ -13,15 +13,19 @@ mod blocks;
 mod claim;
 mod commands;
 mod convert;
+mod copy;
 mod deleted;
 mod head;
 mod layout;
 mod losses;
 mod marks;
 mod register;
+pub mod room;
 mod run;
 mod saver;
+mod settings;
 mod skeleton;
+mod slot;
 mod wal;
 
 use std::fs::{self, File};
@@ -30,14 +34,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use onecopy_client::{ClusterFile, EngineVolume};
+use onecopy_cluster::Control;
 use onecopy_os::random;
-use onecopy_postgres_channel::Channel;
+use onecopy_postgres_channel::{Channel, Retention, Scope};
 
 use crate::attachment;
 use crate::space::Space;
 pub use blocks::Blocks;
 use claim::Claim;
 pub use commands::{move_onto, rebuild};
+pub use copy::Role;
 use deleted::Deleted;
 use head::{Head, Label};
 use losses::Losses;
@@ -55,8 +61,7 @@ const REBUILD: &str = "`onecopy-postgres-agent rebuild`";
 pub struct Start {
     /// Whether it follows a crash.
     pub is_restart: bool,
-    /// Whether `archive_mode` is set.
-    pub archives: bool,
+    pub retention: Retention,
 }
 
 /// A run that has begun. PostgreSQL may start once its parts have their threads.
@@ -75,33 +80,42 @@ impl Instance {
         file: &ClusterFile,
         name: &str,
         channel: &'static Channel,
-        Start { is_restart, archives }: Start,
+        Start { is_restart, retention }: Start,
     ) -> Result<Self> {
         let lock = run::lock()?;
         let claim = Claim::make(file, name, is_restart)?;
         let volume = attachment::open(file, name, claim.access(), channel.buffers().len())?;
         // The volume tells only of the losses that come after it was opened.
         let losses = losses::check(file, Some(&claim.losses))?;
-        let space = Space::open(&volume)?;
+        claim::check_rollbacks(&Control::new(file).map()?, &claim.run)?;
+        let space = Space::open(&volume, claim.version)?;
         let mut blocks = Blocks::new(&volume, &space)?;
-        let ((mut head, lists), mut run) = (take_head(&mut blocks, &claim)?, claim.run);
+        let ((mut head, lists), is_rebuilt) = (take_head(&mut blocks, &claim)?, claim.is_rebuilt());
+        let mut run = claim.run;
         if !std::mem::replace(&mut run.is_converted, true) {
             run.save(&losses)?;
         }
 
         let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
-        space.require_writes(skeleton.list_writes(lists))?;
+        space.require_writes(&skeleton.list_writes(lists))?;
         let ran_last = run.ids.contains(&head.wal.run);
         let deleted = if ran_last { Deleted::find(&skeleton) } else { Deleted::default() };
         let histories = deleted::read_histories()?;
         let kept = make_directory(&mut blocks, &head, &skeleton, &mut run)?;
         deleted.list_relations(&skeleton);
+        // An old copy of the directory lacks later slots too, so only these two cases count.
+        if is_rebuilt || room::is_lacking() {
+            deleted.drop_slots()?;
+        }
+        if room::is_lacking() {
+            room::make(&mut blocks, &head, &skeleton, retention)?;
+        }
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
         let needs = wal::Needs {
             redo: head.redo(),
             timeline: head.latest_timeline(),
-            archives,
+            archives: retention.archives,
             keeps_older: kept.saw_stop,
         };
         let log =
@@ -111,25 +125,30 @@ impl Instance {
         let seals = Arc::new(log.seals);
         let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
         channel.wal().set_found(log.found.0, log.found.1);
+        channel.wal().backlog.raise(log.backlog.end());
         begin_run(&blocks, &mut head, &mut run, &losses, log.anchor)?;
         write_control(&head)?;
 
         let chunks = Arc::new(log.chunks);
         let shipper =
             Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), seals, &head.wal);
+        skeleton.home = Some(run.volume);
         let mut saver = Saver {
             channel,
             blocks,
             head,
             skeleton,
             chunks,
+            backlog: log.backlog,
+            most_recycled: retention.most_recycled,
             register,
             run,
             progress: Progress::at_start(&losses),
             _directory_lock: lock,
         };
         // PostgreSQL is about to act on edits, such as a new `standby.signal`.
-        saver.save_files(false)?;
+        saver.save_files(Scope::Files)?;
+        room::forget_lack();
         Ok(Self { volume, space, register: Arc::clone(&saver.register), saver, shipper })
     }
 }

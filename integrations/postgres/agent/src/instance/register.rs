@@ -15,7 +15,7 @@ use onecopy_postgres_channel::{Change, Channel, Reply, Request, Slot};
 use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK, checksum};
 use parking_lot::Mutex;
 
-use super::layout::{Checked, Kind, WAL, checked, children, kind, unless_missing};
+use super::layout::{Checked, Kind, WAL, checked, children, inside, kind, unless_missing};
 use super::wal::Seals;
 
 const RESTART: &str = "the data directory will be made again from the volume";
@@ -86,8 +86,10 @@ impl Register {
         self.paths.lock().get(path).cloned()
     }
 
-    pub fn paths(&self, mut is_wanted: impl FnMut(&str) -> bool) -> Vec<String> {
-        self.paths.lock().keys().filter(|path| is_wanted(path)).cloned().collect()
+    pub fn paths(&self, prefix: &str, mut is_wanted: impl FnMut(&str) -> bool) -> Vec<String> {
+        let paths = self.paths.lock();
+        let inside = paths.range(prefix.to_owned()..).take_while(|it| it.0.starts_with(prefix));
+        inside.map(|it| it.0).filter(|path| is_wanted(path)).cloned().collect()
     }
 
     /// Whether the WAL is being stored from this segment. Its reader fails if that stays away, but
@@ -121,7 +123,7 @@ impl Register {
             Change::Made => _ = paths.entry(path.into()).or_default(),
             Change::Removed => {
                 paths.remove(path);
-                paths.extract_if(format!("{path}/")..format!("{path}0"), |_, _| true).count();
+                paths.extract_if(inside(path), |_, _| true).count();
             }
             Change::Wrote { part, checksum: new } => {
                 let (parts, part) = (paths.entry(path.into()).or_default(), part as usize);

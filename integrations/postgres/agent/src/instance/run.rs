@@ -41,6 +41,9 @@ pub struct Run {
     pub mark: Option<Version>,
     /// The checksum of each file of settings, when it was last the same here and on the volume.
     pub settings: BTreeMap<String, u64>,
+    /// How often the volume had been rolled back when the directory first had it.
+    #[serde(default)]
+    pub rollbacks: u64,
     /// Whether the volume has taken the directory's place.
     #[serde(skip)]
     pub is_converted: bool,
@@ -66,9 +69,18 @@ impl Progress {
 
 impl Run {
     /// That of a directory which is about to be brought onto a volume.
-    pub fn draft(volume: (ClusterId, VolumeId)) -> Self {
+    pub fn draft(volume: (ClusterId, VolumeId), rollbacks: u64) -> Self {
         let (instance, ids, settings) = (random::number(), vec![random::number()], BTreeMap::new());
-        Self { volume, instance, runs: 0, ids, mark: None, settings, is_converted: false }
+        Self {
+            volume,
+            instance,
+            runs: 0,
+            ids,
+            mark: None,
+            settings,
+            rollbacks,
+            is_converted: false,
+        }
     }
 
     /// Reads the working directory's.

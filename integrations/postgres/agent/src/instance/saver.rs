@@ -1,19 +1,21 @@
-//! The thread that stores the skeleton and `pg_control` when PostgreSQL would flush them.
+//! The thread that stores the skeleton and `pg_control` when PostgreSQL would flush them. It also
+//! fetches the WAL's backlog, as nothing else frees that.
 
 use std::convert::Infallible;
 use std::fs::File;
+use std::io;
 use std::sync::Arc;
 
 use anyhow::Result;
-use crossbeam_channel::Receiver;
-use onecopy_postgres_channel::{Channel, Reply, Request, Slot};
+use crossbeam_channel::{Receiver, Sender};
+use onecopy_postgres_channel::{Channel, Reply, Request, Scope, Slot};
 
 use super::blocks::Blocks;
 use super::head::Head;
 use super::register::Register;
 use super::run::{Progress, Run};
 use super::skeleton::{Occasion, Skeleton};
-use super::wal::Chunks;
+use super::wal::{Backlog, Chunks};
 use crate::attachment::check_no_loss;
 
 pub struct Saver {
@@ -22,6 +24,9 @@ pub struct Saver {
     pub(super) head: Head,
     pub(super) skeleton: Skeleton,
     pub(super) chunks: Arc<Chunks>,
+    pub(super) backlog: Backlog,
+    /// Bytes of WAL whose space is kept for later WAL.
+    pub(super) most_recycled: u64,
     pub(super) register: Arc<Register>,
     pub(super) run: Run,
     pub(super) progress: Progress,
@@ -29,22 +34,43 @@ pub struct Saver {
 }
 
 impl Saver {
-    pub fn serve(mut self, requests: &Receiver<Slot<'static>>) -> Result<Infallible> {
+    pub fn serve(
+        mut self,
+        requests: &Receiver<Slot<'static>>,
+        keeper: &Sender<Option<Slot<'static>>>,
+    ) -> Result<Infallible> {
         loop {
             let slot = requests.recv()?;
             let saved = match slot.request {
                 Request::SaveControl { length } => {
                     self.save_control(&slot.bytes[..length as usize])
                 }
-                Request::SaveFiles { with_relations } => self.save_files(with_relations),
+                Request::SaveFiles(scope) => self.save_files(scope).map(|has_freed| {
+                    // If its queue is full, it is awake.
+                    let _ = has_freed.then(|| keeper.try_send(None));
+                }),
+                Request::Fetch { segment } => self.backlog.fetch(
+                    &mut self.blocks,
+                    &self.chunks,
+                    &self.register.seals,
+                    segment,
+                ),
                 other => unreachable!("{other:?} is not the saver's"),
             };
-            if let Err(error) = saved {
-                // Its process waits until the agent is gone.
-                std::mem::forget(slot);
-                return Err(error);
+            match saved {
+                Ok(()) => slot.reply(anyhow::Ok(Reply::Done)),
+                // A local disk that has no room for the backlog fails only its reader.
+                Err(error)
+                    if matches!(slot.request, Request::Fetch { .. }) && error.is::<io::Error>() =>
+                {
+                    slot.reply(Err(error));
+                }
+                Err(error) => {
+                    // Its process waits until the agent is gone.
+                    std::mem::forget(slot);
+                    return Err(error);
+                }
             }
-            slot.reply(anyhow::Ok(Reply::Done));
         }
     }
 
@@ -62,21 +88,25 @@ impl Saver {
         Ok(())
     }
 
-    pub(super) fn save_files(&mut self, with_relations: bool) -> Result<()> {
+    /// Tells whether it has left garbage for the keeper.
+    pub(super) fn save_files(&mut self, scope: Scope) -> Result<bool> {
         self.await_wal();
         let (register, log_block) = (&*self.register, self.chunks.last());
-        let occasion = Occasion::Running { with_relations, register, log_block };
+        let occasion = Occasion::Running { scope, register, log_block };
         self.head.skeleton = self.skeleton.save(&mut self.blocks, occasion)?;
+        if scope == Scope::Slots {
+            return self.switch().map(|()| false);
+        }
         let oldest = self.skeleton.oldest_wal(self.head.wal.segments);
         self.head.wal.first = self.chunks.first_needed(oldest.min(self.head.redo_segment()));
         self.switch()?;
-        self.chunks.trim(&self.blocks, self.head.wal.first)?;
+        let has_freed = self.chunks.trim(&self.blocks, self.head.wal.first, self.most_recycled);
         self.register.seals.trim(oldest);
         self.save_run(
             Run { settings: self.skeleton.settings(), ..self.run.clone() },
             self.progress.clone(),
         );
-        Ok(())
+        Ok(has_freed)
     }
 
     /// On a full disk, settings only go on counting as edited here, and the last checkpoint counts.

@@ -8,7 +8,7 @@ use onecopy_postgres_channel::{Channel, Fork, Inbox, PageId, Posted, Request};
 use onecopy_wire::Time;
 
 use super::ledger::{Ledger, READ_PATIENCE, Task};
-use crate::space::Placement;
+use crate::space::{Grain, Placement, Unit};
 
 const FORK: Fork = Fork { tablespace: 1, database: 1, relation: 1, number: 0 };
 const PAGE: PageId = PageId { fork: FORK, block: 0 };
@@ -27,7 +27,7 @@ impl Rig {
     fn new() -> Self {
         let channel = &*Box::leak(Box::new(Channel::create(4).unwrap()));
         let mut placement = Placement::default();
-        placement.restore(1, FORK, 0);
+        placement.restore(Unit::around(128, Grain::Extent), FORK, 0);
         Self {
             channel,
             inbox: channel.inbox(),

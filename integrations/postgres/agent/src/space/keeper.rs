@@ -4,11 +4,11 @@ use std::convert::Infallible;
 
 use anyhow::{Result, ensure};
 use crossbeam_channel::Receiver;
-use onecopy_postgres_channel::{Channel, PageId, Reply, Request, Slot};
+use onecopy_postgres_channel::{Channel, Fork, PageId, Reply, Request, Slot};
 
 use super::{Full, Space};
 
-/// Serves letters, and tidies between them. It is sent `None` when spares run short.
+/// Serves letters, and tidies between them. It is sent `None` when spares run short, or there is garbage.
 pub fn run(
     space: &Space,
     channel: &Channel,
@@ -50,8 +50,8 @@ fn serve(space: &Space, request: Request) -> Result<Reply> {
         }
         Request::Unlink { fork } => space.placement().cut(fork, 0),
         Request::DropDatabase { tablespace, database } => {
-            let mut forks = Vec::from_iter(space.placement().lengths().map(|it| it.0));
-            forks.retain(|fork| (fork.tablespace, fork.database) == (tablespace, database));
+            let is_inside = |it: Fork| (it.tablespace, it.database) == (tablespace, database);
+            let forks = space.placement().in_order(is_inside);
             forks.into_iter().for_each(|fork| space.placement().cut(fork, 0));
         }
         Request::Sync => space.save()?,

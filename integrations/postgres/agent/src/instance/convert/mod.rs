@@ -79,6 +79,7 @@ pub fn convert(blocks: &mut Blocks, claim: &Claim) -> Result<Head> {
     ensure!(size.is_power_of_two(), "{CONTROL} is damaged");
     let segments = Segments(size.into());
     let mut stored = Skeleton::default();
+    stored.home = Some(run.volume);
     let skeleton = stored.save(blocks, Occasion::Conversion(segments))?;
     // The first start must tell a file that was deleted since from one that it never had.
     Run { settings: stored.settings(), ..run.clone() }.save(&claim.losses)?;

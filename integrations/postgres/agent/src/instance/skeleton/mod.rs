@@ -11,14 +11,16 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, ensure};
 use onecopy_client::BLOCK_SIZE;
-use onecopy_postgres_channel::Fork;
+use onecopy_postgres_channel::{Fork, Scope};
+use onecopy_wire::{ClusterId, VolumeId};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::{Area, Blocks};
-use super::layout::{BULK, Kind, kind};
+use super::layout::{BULK, Kind, SLOTS, SNAPSHOTS, inside, kind};
 use super::register::Register;
 use super::wal::Segments;
+use crate::space::Writes;
 pub use restore::Kept;
 use scan::{Scan, Seen};
 
@@ -120,7 +122,7 @@ pub enum Occasion<'a> {
     /// The log has none of these segments, so they are stored as files.
     Conversion(Segments),
     Running {
-        with_relations: bool,
+        scope: Scope,
         register: &'a Register,
         log_block: u64,
     },
@@ -133,7 +135,9 @@ pub struct Skeleton {
     bulk: Listing,
     seen: Seen,
     /// What followed the root when it was loaded. 0.4.0 passes over it, and writes none.
-    list_writes: Vec<u64>,
+    list_writes: Writes,
+    /// The volume on which the instance last ran. A copy of that has another id. 0.5.0 writes none.
+    pub home: Option<(ClusterId, VolumeId)>,
 }
 
 impl Skeleton {
@@ -141,35 +145,40 @@ impl Skeleton {
         let fork = Area::Listings.fork(anchor.side.into());
         let root = anchor.digest.unpad(blocks.read_fork(fork, 0..anchor.digest.blocks())?)?;
         let (root, rest) = postcard::take_from_bytes::<Root>(&root).context(DAMAGED)?;
-        let list_writes = if rest.is_empty() {
-            Vec::new()
-        } else {
-            postcard::from_bytes(rest).context(DAMAGED)?
-        };
+        let (of_extents, rest) = take_trailer(rest)?;
+        let ((of_cells, home), _) = take_trailer(rest)?;
+        let list_writes = Writes { of_extents, of_cells };
         let bulk = postcard::from_bytes(&root.bulk.read(blocks)?).context(DAMAGED)?;
-        let this = Self { anchor, root, bulk, list_writes, ..Self::default() };
+        let this = Self { anchor, root, bulk, list_writes, home, ..Self::default() };
         ensure!(this.entries().all(|(path, entry)| entry.may_be_at(path)), DAMAGED);
         Ok(this)
     }
 
     /// Stores the directory as it is now. The head must take the result before the next call.
     pub fn save(&mut self, blocks: &mut Blocks, occasion: Occasion<'_>) -> Result<Anchor> {
-        let (with_relations, log_block) = match occasion {
-            Occasion::Conversion(_) => (true, 0),
-            Occasion::Running { with_relations, log_block, .. } => (with_relations, log_block),
+        let (scope, log_block) = match occasion {
+            Occasion::Conversion(_) => (Scope::All, 0),
+            Occasion::Running { scope, log_block, .. } => (scope, log_block),
         };
         let is_bulk = |path: &str| path.split('/').next().is_some_and(|it| BULK.contains(&it));
         let mut scan = Scan::new(blocks, occasion, self.used_blocks(), &mut self.seen)?;
-        if with_relations {
-            self.bulk = scan.list(is_bulk, &self.bulk)?;
+        if scope == Scope::All {
+            self.bulk = scan.list("", is_bulk, &self.bulk)?;
             let listing = postcard::to_stdvec(&self.bulk)?;
             self.root.bulk = scan.store(&listing, Some(&self.root.bulk))?;
         }
-        self.root.listing = scan.list(|path| !is_bulk(path), &self.root.listing)?;
-        self.root.log_block = log_block;
+        let listing = &mut self.root.listing;
+        if scope == Scope::Slots {
+            let mut old = Listing::from_iter(listing.extract_if(inside(SLOTS), |_, _| true));
+            old.extend(listing.extract_if(inside(SNAPSHOTS), |_, _| true));
+            listing.extend(scan.list(SLOTS, |_| true, &old)?);
+        } else {
+            *listing = scan.list("", |path| !is_bulk(path), listing)?;
+            self.root.log_block = log_block;
+        }
 
-        let list_writes = blocks.space.placement().list_writes.clone();
-        let root = postcard::to_stdvec(&(&self.root, list_writes))?;
+        let Writes { of_extents, of_cells } = blocks.space.placement().list_writes.clone();
+        let root = postcard::to_stdvec(&(&self.root, of_extents, of_cells, self.home))?;
         let digest = Digest::of(&root);
         if digest != self.anchor.digest {
             self.anchor = Anchor { side: !self.anchor.side, digest };
@@ -189,9 +198,17 @@ impl Skeleton {
         self.entries().map(|(path, _)| &**path)
     }
 
-    /// How often the first so many `lists` of extents had been written when it was stored.
-    pub fn list_writes(&self, lists: usize) -> &[u64] {
-        &self.list_writes[..lists.min(self.list_writes.len())]
+    /// How often the first so many `lists` of extents, and those of cells, had been written when it
+    /// was stored.
+    pub fn list_writes(&self, lists: usize) -> Writes {
+        let mut writes = self.list_writes.clone();
+        writes.of_extents.truncate(lists);
+        writes
+    }
+
+    /// The WAL's files.
+    pub fn segments(&self) -> impl Iterator<Item = &str> {
+        self.root.listing.keys().map(String::as_str).filter(|path| kind(path) == Kind::Segment)
     }
 
     pub fn log_block(&self) -> u64 {
@@ -200,8 +217,7 @@ impl Skeleton {
 
     /// The LSN from which PostgreSQL keeps its WAL, for recovery, slots or the archive.
     pub fn oldest_wal(&self, segments: Segments) -> u64 {
-        let kept = self.root.listing.keys().filter(|path| kind(path) == Kind::Segment);
-        kept.map(|path| segments.start(path)).min().unwrap_or(0)
+        self.segments().map(|path| segments.start(path)).min().unwrap_or(0)
     }
 
     pub fn lengths(&self) -> FxHashMap<Fork, u32> {
@@ -237,6 +253,14 @@ impl Skeleton {
             _ => None,
         });
         files.chain([&self.root.bulk]).flat_map(Contents::blocks).collect()
+    }
+}
+
+/// The next field after the root, which earlier releases do not write.
+fn take_trailer<'a, T: Deserialize<'a> + Default>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {
+    match bytes {
+        [] => Ok((T::default(), bytes)),
+        _ => postcard::take_from_bytes(bytes).context(DAMAGED),
     }
 }
 

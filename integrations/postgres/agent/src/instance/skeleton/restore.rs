@@ -16,7 +16,7 @@ use crate::instance::blocks::Blocks;
 use crate::instance::layout::{
     FILE_BLOCKS, Kind, SLOTS, TABLESPACES, children, kind, relation_file, unless_missing,
 };
-use crate::instance::run;
+use crate::instance::{run, slot};
 
 /// What stays in the directory, even if the skeleton lacks it.
 #[derive(Clone, Copy)]
@@ -42,7 +42,7 @@ impl Skeleton {
                     Ok(_)
                         if kept.saw_stop
                             && path.starts_with(SLOTS)
-                            && is_slot(&fs::read(path)?) =>
+                            && slot::State::decode(&fs::read(path)?).is_some() =>
                     {
                         Ok(())
                     }
@@ -155,11 +155,6 @@ impl Skeleton {
 /// `touch` makes a standby, even of an old directory that still has the file.
 fn is_touched_signal(path: &str) -> bool {
     path == "standby.signal" && run::is_older_than(path)
-}
-
-/// A slot's file has a magic number, and then the checksum of its rest.
-fn is_slot(bytes: &[u8]) -> bool {
-    bytes.len() > 8 && bytes[4..8] == onecopy_wire::crc32c(&bytes[8..]).to_ne_bytes()
 }
 
 fn make_sparse_files(first: &str, length: u32) -> std::io::Result<()> {

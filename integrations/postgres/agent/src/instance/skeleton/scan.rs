@@ -11,8 +11,11 @@ use rustc_hash::FxHashMap;
 
 use super::{Contents, Digest, Entry, HEAP, Listing, Occasion};
 use crate::instance::blocks::Blocks;
-use crate::instance::layout::{Checked, Kind, SLOTS, WAL, checked, children, kind, unless_missing};
+use crate::instance::layout::{
+    Checked, Kind, SLOTS, SNAPSHOTS, WAL, checked, children, inside, kind, unless_missing,
+};
 use crate::instance::register::{Parts, Register};
+use crate::instance::slot;
 
 /// No instance starts without these, so their removal is not meant.
 pub const NEEDED_SETTINGS: [&str; 4] =
@@ -45,15 +48,21 @@ impl<'a> Scan<'a> {
         Ok(Self { blocks, occasion, used, free: 0, seen })
     }
 
-    /// Lists this part of the directory. It fails if someone other than PostgreSQL has changed that.
-    pub fn list(&mut self, is_wanted: impl Fn(&str) -> bool, old: &Listing) -> Result<Listing> {
+    /// Lists the wanted paths with this prefix, and the slots' snapshots. It fails if someone other
+    /// than PostgreSQL has changed them.
+    pub fn list(
+        &mut self,
+        prefix: &str,
+        is_wanted: impl Fn(&str) -> bool,
+        old: &Listing,
+    ) -> Result<Listing> {
         let (mut new, mut paths) = (Listing::new(), children("")?);
-        // A change must be read before those that it rests on. A slot follows its snapshot in
-        // pg_logical, and a history in pg_wal the removal of the signal files.
+        // A change must be read before those that it rests on. A history in pg_wal follows the
+        // removal of the signal files.
         paths.sort_by_cached_key(|it| (it != SLOTS, it != WAL));
         paths
             .into_iter()
-            .filter(|it| is_wanted(it))
+            .filter(|it| it.starts_with(prefix) && is_wanted(it))
             .try_for_each(|it| self.visit(it, old, &mut new))?;
         // A segment is removed before its status, so it must not be listed before that.
         if new.contains_key(WAL) {
@@ -61,7 +70,7 @@ impl<'a> Scan<'a> {
         }
         let Some(register) = self.register() else { return Ok(new) };
         // A listing can miss a file while another is renamed over it.
-        for path in register.paths(|path| is_wanted(path) && !new.contains_key(path)) {
+        for path in register.paths(prefix, |path| is_wanted(path) && !new.contains_key(path)) {
             if register.is_followed(&path) {
                 new.insert(path.clone(), old.get(&path).cloned().unwrap_or(Entry::Segment));
             }
@@ -74,7 +83,8 @@ impl<'a> Scan<'a> {
             }
         }
         for (path, entry) in old {
-            let is_missed = || checked(path) == Checked::Nothing && Path::new(path).exists();
+            let is_unchecked = || checked(path) == Checked::Nothing && !slot::is_snapshot(path);
+            let is_missed = || is_unchecked() && Path::new(path).exists();
             if !new.contains_key(path) {
                 self.seen.remove(path);
                 if NEEDED_SETTINGS.contains(&&**path) || is_missed() {
@@ -129,15 +139,22 @@ impl<'a> Scan<'a> {
             Kind::SettingsDirectory if fs::read_dir(&path).is_err() => None,
             Kind::Settings if fs::read(&path).is_err() => None,
             Kind::Directory | Kind::SettingsDirectory => {
-                let mut inside = Listing::new();
-                children(&path)?.into_iter().try_for_each(|it| self.visit(it, old, &mut inside))?;
+                let mut contents = Listing::new();
+                // A slot's backlog leaves very many spilled changes and snapshots.
+                let mut paths = match path.rsplit_once('/') {
+                    Some((SLOTS, _)) => vec![format!("{path}/state")],
+                    _ => children(&path)?,
+                };
+                paths.retain(|it| !slot::is_snapshot(it));
+                paths.into_iter().try_for_each(|it| self.visit(it, old, &mut contents))?;
                 // A slot that was dropped meanwhile must not be left without its state.
                 Path::new(&path).exists().then(|| {
-                    new.extend(inside);
+                    new.extend(contents);
                     Entry::Directory
                 })
             }
             Kind::Relation(fork, 0) => Some(Entry::Relation(self.blocks.space.length(fork))),
+            Kind::State if path.starts_with(SLOTS) => self.visit_slot(&path, old, new)?,
             Kind::State | Kind::Settings => self.visit_file(&path, old)?,
             Kind::Relation(..) | Kind::Segment | Kind::Temporary | Kind::Local => None,
         };
@@ -159,6 +176,39 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
+    /// Also lists the snapshots that its decoding starts from. That makes the later ones again.
+    fn visit_slot(
+        &mut self,
+        path: &str,
+        old: &Listing,
+        new: &mut Listing,
+    ) -> Result<Option<Entry>> {
+        let Some(bytes) = self.read(path)? else { return Ok(None) };
+        let same = match old.get(path) {
+            Some(Entry::File(it)) if it.digest == Digest::of(&bytes) => Some(it),
+            _ => None,
+        };
+        if let Some(slot) = slot::State::decode(&bytes).filter(|it| it.is_logical) {
+            self.visit(slot.own_snapshot(), old, new)?;
+            let others = match same {
+                _ if new.contains_key(&slot.own_snapshot()) => Vec::new(),
+                Some(_) => old.range(inside(SNAPSHOTS)).map(|it| it.0.clone()).collect(),
+                None => children(SNAPSHOTS)?,
+            };
+            for path in others.into_iter().filter(|it| slot.may_start_from(it)) {
+                self.visit(path, old, new)?;
+            }
+        }
+        Ok(Some(Entry::File(self.store(&bytes, same)?)))
+    }
+
+    fn read(&self, path: &str) -> Result<Option<Vec<u8>>> {
+        match (self.register(), checked(path)) {
+            (Some(register), Checked::Whole | Checked::Pages) => register.confirm(path),
+            _ => unless_missing(fs::read(path)).with_context(|| format!("cannot read {path}")),
+        }
+    }
+
     fn visit_file(&mut self, path: &str, old: &Listing) -> Result<Option<Entry>> {
         let unreadable = || format!("cannot read {path}");
         let now = UNIX_EPOCH.elapsed()?.as_secs() as i64;
@@ -171,11 +221,7 @@ impl<'a> Scan<'a> {
             Some(Entry::File(contents)) => Some(contents),
             _ => None,
         };
-        let bytes = match (self.register(), checked(path)) {
-            (Some(register), Checked::Whole | Checked::Pages) => register.confirm(path)?,
-            _ => unless_missing(fs::read(path)).with_context(unreadable)?,
-        };
-        let Some(bytes) = bytes else { return Ok(None) };
+        let Some(bytes) = self.read(path)? else { return Ok(None) };
         // Files' times come from a clock that lags a little.
         if about.ctime() + 1 < now {
             self.seen.insert(path.into(), state);

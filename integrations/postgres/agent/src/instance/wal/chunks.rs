@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use onecopy_client::BLOCK_SIZE;
 use onecopy_postgres_channel::Fork;
 use parking_lot::Mutex;
 
 use super::Anchor;
-use super::piece::Piece;
+use super::piece::{CAPACITY, Piece};
 use crate::instance::blocks::{Area, Blocks};
 
 /// Blocks in a chunk.
@@ -17,7 +18,18 @@ struct Chunk {
     fork: Fork,
     /// No piece in it goes past this LSN.
     end: u64,
+    /// The timeline and LSN with which it begins.
+    start: (u32, u64),
 }
+
+impl Chunk {
+    fn new(fork: Fork, first: &Piece) -> Self {
+        Self { fork, end: 0, start: (first.timeline, first.start) }
+    }
+}
+
+/// The number of a chunk's first block, and the timeline and LSN of that.
+pub type Start = (u64, (u32, u64));
 
 #[derive(Default)]
 struct State {
@@ -38,35 +50,57 @@ impl Chunks {
     /// Finds them by the number in each one's first block, or if that is lost, in its second.
     pub(super) fn load(blocks: &mut Blocks, &Anchor { first, .. }: &Anchor) -> Result<Self> {
         let mut state = State { last: first, ..State::default() };
-        let forks = Vec::from_iter(blocks.space.placement().lengths());
-        for (fork, _) in forks {
-            if fork != Area::Wal.fork(fork.relation) {
-                continue;
-            }
-            state.unused_fork = state.unused_fork.max(fork.relation + 1);
-            match Piece::decode(&blocks.read_fork(fork, [0])?) {
-                Some(Piece { number, .. }) if number >= first => {
-                    let other = state.used.insert(number / CHUNK, Chunk { fork, end: 0 });
+        let forks = blocks.space.placement().in_order(|it| it == Area::Wal.fork(it.relation));
+        state.unused_fork = forks.iter().map(|it| it.relation + 1).max().unwrap_or(0);
+        for (fork, piece) in read_each(blocks, &forks, 0)? {
+            match piece.filter(|it| it.number >= first) {
+                Some(piece) => {
+                    let other = state.used.insert(piece.number / CHUNK, Chunk::new(fork, &piece));
                     assert!(other.is_none(), "a chunk keeps its fork, even beyond a gap");
                 }
-                _ => state.spare.push(fork),
+                None => state.spare.push(fork),
             }
         }
-        let mut headless = BTreeMap::<u64, Vec<Fork>>::new();
-        for &fork in &state.spare {
-            if let Some(Piece { number, .. }) = Piece::decode(&blocks.read_fork(fork, [1])?)
-                && number >= first
-                && !state.used.contains_key(&(number / CHUNK))
+        let mut headless = BTreeMap::<u64, Vec<Chunk>>::new();
+        for (fork, piece) in read_each(blocks, &state.spare, 1)? {
+            if let Some(piece) = piece.filter(|it| it.number >= first)
+                && !state.used.contains_key(&(piece.number / CHUNK))
             {
-                headless.entry(number / CHUNK).or_default().push(fork);
+                headless.entry(piece.number / CHUNK).or_default().push(Chunk::new(fork, &piece));
             }
         }
         // Of two, one is what a crash left, and nothing tells which.
-        for (index, forks) in headless.into_iter().filter(|(_, forks)| forks.len() == 1) {
-            state.spare.retain(|it| *it != forks[0]);
-            state.used.insert(index, Chunk { fork: forks[0], end: 0 });
+        for (index, mut chunks) in headless.into_iter().filter(|(_, chunks)| chunks.len() == 1) {
+            state.spare.retain(|it| *it != chunks[0].fork);
+            state.used.insert(index, chunks.remove(0));
         }
         Ok(Self { state: Mutex::new(state) })
+    }
+
+    /// Oldest first.
+    pub(super) fn starts(&self) -> Vec<Start> {
+        self.state.lock().used.iter().map(|(index, chunk)| (index * CHUNK, chunk.start)).collect()
+    }
+
+    /// Takes the chunks before this block into the log, unread.
+    pub(super) fn skip_to(&self, number: u64) {
+        let State { used, last, .. } = &mut *self.state.lock();
+        let mut next = 0;
+        for (_, chunk) in used.range_mut(..=number / CHUNK).rev() {
+            // The WAL may have gone back since, or have left a few records out.
+            chunk.end = next.max(chunk.start.1 + CHUNK * CAPACITY as u64);
+            next = chunk.start.1;
+        }
+        used.entry(number / CHUNK).and_modify(|chunk| chunk.end = 0);
+        *last = number;
+    }
+
+    /// Discards the spare chunks, and those before this block but for the number of each. It writes
+    /// nothing. The newest come first, as a snapshot is the least likely to have them.
+    pub(super) fn discard_before(&self, blocks: &Blocks, number: u64) -> Result<()> {
+        let State { used, spare, .. } = &*self.state.lock();
+        let old = used.range(..number / CHUNK).rev().map(|(_, chunk)| &chunk.fork);
+        old.chain(spare).try_for_each(|&fork| blocks.space.discard_pages(fork, 1..CHUNK as u32))
     }
 
     /// The number of the block that is being filled.
@@ -94,7 +128,7 @@ impl Chunks {
             let chunk = used.entry(piece.number / CHUNK).or_insert_with(|| {
                 let fork = spare.pop().unwrap_or(Area::Wal.fork(*unused_fork));
                 *unused_fork = (fork.relation + 1).max(*unused_fork);
-                Chunk { fork, end: 0 }
+                Chunk::new(fork, piece)
             });
             chunk.end = chunk.end.max(piece.end());
             chunk.fork
@@ -111,16 +145,36 @@ impl Chunks {
     }
 
     /// Call it once the head says that the log starts at `first`. The chunks before that become the
-    /// spare ones, and those that have been spare since the last time are freed.
-    pub fn trim(&self, blocks: &Blocks, first: u64) -> Result<()> {
+    /// spare ones, up to so many bytes. The others are freed, and it tells whether there were any.
+    pub fn trim(&self, blocks: &Blocks, first: u64, most_spare: u64) -> bool {
         let unneeded = {
             let State { used, spare, .. } = &mut *self.state.lock();
-            let old = Vec::from_iter(used.extract_if(..first / CHUNK, |_, _| true));
+            let old = used.extract_if(..first / CHUNK, |_, _| true);
+            let mut old = Vec::from_iter(old.map(|(_, chunk)| chunk.fork));
             if old.is_empty() {
-                return Ok(());
+                return false;
             }
-            std::mem::replace(spare, old.into_iter().map(|it| it.1.fork).collect())
+            let kept = old.len().min(most_spare.div_ceil(CHUNK * BLOCK_SIZE as u64) as usize);
+            [old.split_off(kept), std::mem::replace(spare, old)].concat()
         };
-        unneeded.into_iter().try_for_each(|fork| blocks.space.resize(fork, 0, 0))
+        unneeded.iter().for_each(|&fork| blocks.space.placement().cut(fork, 0));
+        !unneeded.is_empty()
     }
+}
+
+/// The piece in this block of each fork.
+fn read_each(
+    blocks: &mut Blocks,
+    forks: &[Fork],
+    block: u32,
+) -> Result<Vec<(Fork, Option<Piece>)>> {
+    let mut found = Vec::new();
+    for batch in forks.chunks(CHUNK as usize) {
+        let places = batch.iter().map(|&fork| blocks.locate(fork, block));
+        let bytes = blocks.read(places.collect::<Result<Vec<_>>>()?)?;
+        let heads = bytes.chunks(BLOCK_SIZE).map(Piece::decode);
+        let heads = heads.map(|piece| piece.map(|it| Piece { bytes: Vec::new(), ..it }));
+        found.extend(batch.iter().copied().zip(heads));
+    }
+    Ok(found)
 }

@@ -137,7 +137,9 @@ impl<'a> Files<'a> {
             // A file that was here may have commits in the torn record's place, which the log lacks.
             let path = self.segments.path(piece.timeline, piece.start);
             let may_be_newer = is_replaced && !self.is_new(&path)?;
-            if piece.timeline == self.found.0 && !may_be_newer {
+            // The log may begin in a long record, and have a gap in that.
+            let begins_log = self.timelines.is_empty() && piece.start >= self.own_wal(&piece)?;
+            if (piece.timeline == self.found.0 || begins_log) && !may_be_newer {
                 self.write(&piece)?;
             }
         }

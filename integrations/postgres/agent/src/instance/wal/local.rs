@@ -17,9 +17,18 @@ pub fn read(segments: Segments, timeline: u32, range: Range<u64>) -> Option<Vec<
 
 /// Whether the files have these bytes at this LSN.
 pub fn has(segments: Segments, timeline: u32, start: u64, bytes: &[u8]) -> bool {
-    let pages = (start - start % PAGE..start + bytes.len() as u64).step_by(BLOCK_SIZE);
-    let local = pages.map_while(|it| read_page(segments, timeline, it)).flatten();
-    local.skip((start % PAGE) as usize).take(bytes.len()).eq(bytes.iter().copied())
+    read_unchecked(segments, timeline, start..start + bytes.len() as u64)
+        .is_some_and(|it| it == bytes)
+}
+
+/// Whatever the files have in this range.
+pub fn read_unchecked(segments: Segments, timeline: u32, range: Range<u64>) -> Option<Vec<u8>> {
+    let (first, mut bytes) = (range.start - range.start % PAGE, Vec::new());
+    for start in (first..range.end).step_by(BLOCK_SIZE).filter(|_| !range.is_empty()) {
+        bytes.extend(read_page(segments, timeline, start)?);
+    }
+    bytes.truncate((range.end - first) as usize);
+    Some(bytes.split_off(bytes.len().min((range.start - first) as usize)))
 }
 
 /// Whether WAL goes on from this LSN to its segment's last page, or to a switch.

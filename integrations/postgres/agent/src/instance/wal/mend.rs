@@ -4,11 +4,14 @@ use anyhow::{Context, Result};
 
 use super::chunks::CHUNK;
 use super::piece::{CAPACITY, Piece};
+use super::tally::Tally;
 use super::{Chunks, Segments, history, local, record};
 use crate::instance::blocks::Blocks;
 
 /// The least that a piece has, as WAL is aligned.
 const LEAST: usize = 8;
+/// Bytes that are read at once for a tally.
+const MOST_READ: usize = 1 << 20;
 
 /// The pieces between two, if the files have those two as well, and whole records in between that are
 /// linked to one of the log's in `tie`. Another host's file may agree with zeros, or with nothing.
@@ -18,11 +21,7 @@ pub fn pieces(
     after: &Piece,
     tie: &Piece,
 ) -> Option<Vec<Piece>> {
-    let is_local = |it: &Piece| local::has(segments, it.timeline, it.start, &it.bytes);
-    let goes_on = before.timeline == after.timeline && before.end() < after.start;
-    // An earlier segment may have been removed.
-    let begins_file = segments.offset(before.end()) == 0;
-    if !goes_on || !(begins_file || is_local(before)) || !is_local(after) || !is_local(tie) {
+    if !has_edges(segments, before, after) || !is_local(segments, tie) {
         return None;
     }
     let record = whole_record(tie)?;
@@ -30,6 +29,46 @@ pub fn pieces(
     let bytes = local::read(segments, after.timeline, start..after.start.max(record + 1))?;
     let gap = (before.end() - start) as usize..(after.start - start) as usize;
     cut(segments, &bytes[gap], before, after)
+}
+
+/// The same, if the files' bytes lead to the tally of a `later` piece, from its origin or from the
+/// tally of an `earlier` one. That also vouches for a torn record, and needs no whole one.
+pub fn tallied_pieces(
+    segments: Segments,
+    [before, after]: [&Piece; 2],
+    earlier: Option<&Piece>,
+    later: &Piece,
+) -> Option<Vec<Piece>> {
+    let goal = later.tally.filter(|it| it.origin <= before.end())?;
+    let is_same_count = |it: &&Piece| {
+        (it.run, it.timeline, it.tally.map(|it| it.origin))
+            == (later.run, later.timeline, Some(goal.origin))
+    };
+    let (mut tally, start) = match earlier.filter(is_same_count) {
+        Some(earlier) => (earlier.tally?, earlier.end()),
+        None => (Tally::at(goal.origin), goal.origin),
+    };
+    let is_around = start <= before.end() && after.start <= later.end();
+    if !is_around || later.timeline != after.timeline || !has_edges(segments, before, after) {
+        return None;
+    }
+    for part in (start..later.end()).step_by(MOST_READ) {
+        let end = later.end().min(part + MOST_READ as u64);
+        tally.add(&local::read_unchecked(segments, later.timeline, part..end)?);
+    }
+    let gap = || local::read_unchecked(segments, after.timeline, before.end()..after.start);
+    cut(segments, &(tally == goal).then(gap)??, before, after)
+}
+
+fn has_edges(segments: Segments, before: &Piece, after: &Piece) -> bool {
+    let goes_on = before.timeline == after.timeline && before.end() < after.start;
+    // An earlier segment may have been removed.
+    let begins_file = segments.offset(before.end()) == 0;
+    goes_on && (begins_file || is_local(segments, before)) && is_local(segments, after)
+}
+
+fn is_local(segments: Segments, piece: &Piece) -> bool {
+    local::has(segments, piece.timeline, piece.start, &piece.bytes)
 }
 
 /// Whether a later piece shows whose WAL is in the gap that ends at `after`.
@@ -59,21 +98,21 @@ fn cut(segments: Segments, mut bytes: &[u8], before: &Piece, after: &Piece) -> O
         let start = after.start - bytes.len() as u64;
         let room = CAPACITY.min((segments.0 - segments.offset(start)) as usize);
         let length = bytes.len().checked_sub(for_later).filter(|&it| it > 0)?.min(room);
-        pieces.push(Piece { number, start, bytes: bytes.split_off(..length)?.into(), ..*after });
+        let bytes = bytes.split_off(..length)?.into();
+        pieces.push(Piece { number, start, bytes, tally: None, ..*after });
     }
     bytes.is_empty().then_some(pieces)
 }
 
-/// Takes them into the log. A crash leaves smaller gaps, and none of them beside a piece that was cut
-/// otherwise.
-pub fn store(blocks: &mut Blocks, chunks: &Chunks, pieces: &[Piece]) -> Result<()> {
-    let places = pieces.iter().map(|it| chunks.append(blocks, it)).collect::<Result<Vec<_>>>()?;
+/// Writes them to their places. A crash leaves smaller gaps, and none of them beside a piece that was
+/// cut otherwise.
+pub fn store(blocks: &mut Blocks, places: &[u64], pieces: &[Piece]) -> Result<()> {
     // An old piece could turn up: its chunk was not found, or its good copy was out of reach.
     places.iter().try_for_each(|&place| blocks.write(place, &[]))?;
     blocks.sync()?;
     places.iter().zip(pieces).try_for_each(|(&place, it)| blocks.write(place, &it.encode()))?;
     blocks.sync()?;
-    let (first, last) = (pieces[0].number, chunks.last() - 1);
+    let (first, last) = (pieces[0].number, pieces[pieces.len() - 1].number);
     crate::log(format_args!(
         "blocks {first} to {last} of the WAL were lost, and are taken from pg_wal"
     ));

@@ -7,11 +7,15 @@
 //!   gap is never taken for more of the log, and needs no erasing.
 //! - A block with room to spare says how many blocks were stored before it was sent. So one that is
 //!   lost later does not pass for the log's end. After a pause, one more says so of the last.
-//!   Nor does one that someone has [rewritten]. A start can [mend] a gap from the local files.
+//!   Nor does one that someone has [rewritten]. A start can [mend] a gap from the local files,
+//!   which a later block's [tally] vouches for.
 //! - Writing the pieces to their files, in order, gives the WAL back, whatever its timelines.
 //!   A piece may go back, and replace the torn record that ended the last [stretch].
+//! - A start reads what recovery and the archive need. The [backlog] is read when someone opens it.
 
+mod backlog;
 mod chunks;
+mod fetch;
 mod files;
 mod gaps;
 mod groups;
@@ -28,12 +32,16 @@ mod seals;
 mod segment;
 mod shipper;
 mod stretch;
+mod tally;
 mod torn;
 
 use std::ops::Range;
 
+use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+use super::blocks::Blocks;
+pub use backlog::{Backlog, discard_before};
 pub use chunks::Chunks;
 pub use gaps::Needs;
 pub use groups::Groups;
@@ -55,4 +63,11 @@ pub struct Anchor {
     pub run: u64,
     /// Blocks before this one are all there. Later ones count only if they are of that run.
     pub run_start: u64,
+}
+
+/// The anchor of an empty log, to which all of this one's chunks are spare.
+pub fn start_afresh(blocks: &mut Blocks, anchor: &Anchor, run: u64) -> Result<Anchor> {
+    let last = Chunks::load(blocks, anchor)?.starts().pop();
+    let first = last.map_or(anchor.first, |(number, _)| number) + chunks::CHUNK;
+    Ok(Anchor { first, run, run_start: first, ..*anchor })
 }

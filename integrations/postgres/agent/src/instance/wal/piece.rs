@@ -3,10 +3,13 @@
 use onecopy_client::{BLOCK_SIZE, Block};
 use onecopy_wire::ZERO_BLOCK;
 
+use super::tally::Tally;
+
 /// Four little-endian words: the run, the number, the position, and the timeline with the length.
 const HEADER: usize = 32;
 pub const CAPACITY: usize = BLOCK_SIZE - HEADER;
 const STORED: usize = BLOCK_SIZE - 8;
+const TALLY: usize = STORED - 16;
 
 /// Consecutive bytes of one segment.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -18,6 +21,8 @@ pub struct Piece {
     /// The LSN of its first byte.
     pub start: u64,
     pub bytes: Vec<u8>,
+    /// That of the WAL up to its end. Only a block with room has it, and none of 0.5.0.
+    pub tally: Option<Tally>,
 }
 
 impl Piece {
@@ -32,10 +37,14 @@ impl Piece {
     }
 
     /// The same, and if there is room, the last word says that so many blocks are `stored`. 0.4.0
-    /// passes over that word, and leaves it zero.
+    /// passes over that word, and leaves it zero. The two before it are the tally.
     pub fn encode_with(&self, stored: u64) -> Block {
         let (bytes, mut block) = (self.encode(), ZERO_BLOCK);
         block[STORED..].copy_from_slice(&stored.to_le_bytes());
+        if let Some(Tally { origin, checksum }) = self.tally.filter(|_| bytes.len() <= TALLY) {
+            let words = [origin, checksum].map(u64::to_le_bytes);
+            block[TALLY..STORED].copy_from_slice(words.as_flattened());
+        }
         block[..bytes.len()].copy_from_slice(&bytes);
         block
     }
@@ -58,18 +67,21 @@ impl Piece {
 
     /// Gives none for a block that was never written.
     pub fn decode(block: &[u8]) -> Option<Self> {
-        let words = block.as_chunks().0;
-        let [run, number, start, last] = std::array::from_fn(|at| u64::from_le_bytes(words[at]));
-        let bytes = block[HEADER..].get(..(last >> 32) as usize).filter(|it| !it.is_empty())?;
-        Some(Self { run, number, timeline: last as u32, start, bytes: bytes.into() })
+        Self::of_tail(block).filter(|it| !it.bytes.is_empty())
     }
 
     /// The same, but it also gives an empty one, which says where the WAL before it ends.
     pub fn of_tail(block: &[u8]) -> Option<Self> {
         let [run, number, start, last] =
             std::array::from_fn(|at| u64::from_le_bytes(block.as_chunks().0[at]));
-        let bytes = block[HEADER..][..Self::length(block)?].into();
-        Some(Self { run, number, timeline: last as u32, start, bytes })
+        let bytes = Vec::from(block[HEADER..].get(..Self::length(block)?)?);
+        let words = block.get(TALLY..STORED).filter(|_| HEADER + bytes.len() <= TALLY);
+        let tally = words.map(|it| {
+            let [origin, checksum] = [0, 1].map(|at| u64::from_le_bytes(it.as_chunks().0[at]));
+            Tally { origin, checksum }
+        });
+        let tally = tally.filter(|it| it.origin > 0);
+        Some(Self { run, number, timeline: last as u32, start, bytes, tally })
     }
 
     /// Whether it is the log's block of this number, and not a leftover in that place.
@@ -85,7 +97,8 @@ mod tests {
 
     #[test]
     fn the_format_is_fixed() {
-        let piece = Piece { run: 1, number: 2, timeline: 4, start: 3, bytes: b"wal".into() };
+        let (bytes, tally) = (b"wal".into(), None);
+        let piece = Piece { run: 1, number: 2, timeline: 4, start: 3, bytes, tally };
         let bytes =
             b"\x01\0\0\0\0\0\0\0\x02\0\0\0\0\0\0\0\x03\0\0\0\0\0\0\0\x04\0\0\0\x03\0\0\0wal";
         assert_eq!(piece.encode(), bytes);
@@ -100,6 +113,16 @@ mod tests {
             let block = piece.encode_with(5);
             assert_eq!([1, 2].map(|run| Piece::stored(&block, run)), [stored, 0]);
             assert_eq!(Piece::decode(&block), (length > 0).then_some(piece));
+        }
+    }
+
+    #[test]
+    fn a_tally_takes_no_bytes_of_the_wal() {
+        for (length, has_room) in [(1, true), (CAPACITY - 24, true), (CAPACITY - 23, false)] {
+            let (bytes, tally) = (vec![9; length], Some(Tally::at(8)));
+            let piece = Piece { bytes, tally, ..Piece::default() };
+            let decoded = Piece::decode(&piece.encode_with(5));
+            assert_eq!(decoded, Some(Piece { tally: tally.filter(|_| has_room), ..piece }));
         }
     }
 

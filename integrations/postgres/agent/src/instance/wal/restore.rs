@@ -1,10 +1,11 @@
-//! Reads the log at a start, and writes it to the WAL's local files.
+//! Reads the log at a start, but for its [backlog], and writes it to the WAL's local files.
 
 use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use onecopy_client::BLOCK_SIZE;
 
+use super::backlog::{self, Backlog};
 use super::chunks::CHUNK;
 use super::files::Files;
 use super::gaps::Gaps;
@@ -18,6 +19,7 @@ use crate::instance::skeleton::Skeleton;
 pub struct Restored {
     pub chunks: Chunks,
     pub seals: Seals,
+    pub backlog: Backlog,
     /// Writing this to the head starts the new run.
     pub anchor: Anchor,
     /// The log's whole records end with this range of this timeline's files.
@@ -36,6 +38,8 @@ pub fn restore(
 ) -> Result<Restored> {
     let anchor = &head.wal;
     let chunks = Chunks::load(blocks, anchor)?;
+    let skipped = backlog::first_read(&chunks, head, skeleton, needs.archives, u64::MAX);
+    skipped.into_iter().for_each(|(number, _)| chunks.skip_to(number));
     let redo = needs.redo;
     if skeleton.has("backup_label") {
         needs.redo = 0;
@@ -66,7 +70,8 @@ pub fn restore(
     mend::store_copy(blocks, &chunks, &files.end_log()?)?;
     let found = files.finish(&later, needs)?;
     let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
-    Ok(Restored { chunks, seals, anchor, found })
+    let backlog = Backlog::new(anchor, skeleton, skipped, &chunks, redo)?;
+    Ok(Restored { chunks, seals, backlog, anchor, found })
 }
 
 /// Fails if the log ends where someone else has written, unless PostgreSQL knows where it ends.
@@ -102,6 +107,7 @@ fn read_chunks(
 ) -> Result<()> {
     let tails = tails.chunks(BLOCK_SIZE).filter_map(Piece::of_tail);
     let mut witnesses = Vec::from_iter(tails.filter(|it| it.run == anchor.run));
+    let mut tallied = None;
     loop {
         let (fork, first) = (chunks.fork(chunks.last()), chunks.last() / CHUNK * CHUNK);
         let salvage = fork.map(|it| blocks.salvage_fork(it, 0..CHUNK as u32)).transpose()?;
@@ -115,6 +121,7 @@ fn read_chunks(
             let piece = chunk.chunks(BLOCK_SIZE).nth(index).and_then(Piece::decode);
             if let Some(piece) = piece.filter(|it| it.is_block(chunks.last(), anchor)) {
                 gaps.pass(&piece)?;
+                tallied = piece.tally.map(|_| piece.clone()).or(tallied);
                 chunks.append(blocks, &piece)?;
                 files.add(piece)?;
                 continue;
@@ -126,10 +133,18 @@ fn read_chunks(
             }
             let rest = chunk.get(index * BLOCK_SIZE..).unwrap_or_default();
             if let Some(before) = files.last().filter(|it| it.number + 1 == chunks.last())
-                && let Some(pieces) =
-                    mended(blocks, anchor, chunks, (rest, &witnesses), before, redo)?
+                && let Some(pieces) = mended(
+                    blocks,
+                    anchor,
+                    chunks,
+                    (rest, &witnesses),
+                    (tallied.as_ref(), before),
+                    redo,
+                )?
             {
-                mend::store(blocks, chunks, &pieces)?;
+                let places = pieces.iter().map(|it| chunks.append(blocks, it));
+                let places = places.collect::<Result<Vec<_>>>()?;
+                mend::store(blocks, &places, &pieces)?;
                 pieces.into_iter().try_for_each(|it| files.add(it))?;
                 continue;
             }
@@ -143,18 +158,26 @@ fn read_chunks(
     }
 }
 
-/// The pieces of the gap that follows `before`, if the local files can be trusted with them.
+/// The pieces of the gap that follows `before`, if the local files can be trusted with them. `tallied`
+/// is the last so far that has a tally.
 fn mended(
     blocks: &mut Blocks,
     anchor: &Anchor,
     chunks: &Chunks,
     (rest, witnesses): (&[u8], &[Piece]),
-    before: &Piece,
+    (tallied, before): (Option<&Piece>, &Piece),
     redo: u64,
 ) -> Result<Option<Vec<Piece>>> {
     let Some(after) = piece_after_gap(blocks, anchor, chunks, rest, witnesses, |_| true)? else {
         return Ok(None);
     };
+    let later = piece_after_gap(blocks, anchor, chunks, rest, witnesses, |it| it.tally.is_some())?;
+    let edges = [before, &after];
+    if let Some(pieces) =
+        later.and_then(|it| mend::tallied_pieces(anchor.segments, edges, tallied, &it))
+    {
+        return Ok(Some(pieces));
+    }
     let tie = if mend::ties_from_before(before, &after, redo) {
         Some(before.clone())
     } else {

@@ -38,6 +38,12 @@ impl Seals {
         seals.extend(bytes.chunks(BLOCK_SIZE).map(Seal::of));
     }
 
+    /// Says that a file begins with these bytes, and leaves the others' seals as they are.
+    pub fn note_file(&self, timeline: u32, start: u64, bytes: &[u8]) {
+        let seals = bytes.chunks(BLOCK_SIZE).map(Seal::of).collect();
+        self.state.lock().files.insert((timeline, start), seals);
+    }
+
     pub fn note_lost(&self, timeline: u32, range: Range<u64>) {
         self.state.lock().lost.push((timeline, range.start - range.start % PAGE..range.end));
     }

@@ -1,0 +1,185 @@
+//! What a copy of an instance's volume becomes. It has the original's settings and identity, so as
+//! it is, it would write to the original's archive and use up its slots on other servers.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::{env, iter};
+
+use anyhow::{Context, Result, bail, ensure};
+use onecopy_client::ClusterFile;
+use onecopy_os::random;
+use onecopy_wire::map::{ClusterMap, Volume};
+use onecopy_wire::{ClusterId, VolumeId};
+
+use super::blocks::Blocks;
+use super::head::Label;
+use super::layout::{Kind, SLOTS, WAL, children, kind, unless_missing};
+use super::settings::{postgres, set, setting};
+use super::skeleton::{Occasion, Skeleton};
+use super::wal::{self, Segments};
+
+/// The settings by which it could act for the original, each with its harmless value.
+const HARMLESS: [(&str, &str); 7] = [
+    ("archive_mode", "off"),
+    ("archive_cleanup_command", ""),
+    ("recovery_end_command", ""),
+    ("primary_conninfo", ""),
+    ("primary_slot_name", ""),
+    ("sync_replication_slots", "off"),
+    ("max_logical_replication_workers", "0"),
+];
+/// These name the original's archive and standbys.
+const EMPTY_IF_SEPARATE: [&str; 5] = [
+    "archive_command",
+    "archive_library",
+    "restore_command",
+    "synchronous_standby_names",
+    "synchronized_standby_slots",
+];
+/// Where a segment's first page has the system's identifier.
+const IDENTIFIER: u64 = 24;
+
+#[derive(PartialEq, Eq)]
+pub enum Role {
+    /// It goes on as it was.
+    Original,
+    /// The same, but with [`HARMLESS`] settings.
+    Harmless,
+    Standby {
+        primary: String,
+        slot: String,
+    },
+    Separate,
+}
+
+/// How a volume relates to the one on which its instance last ran.
+pub enum Kinship {
+    Own,
+    Clone,
+    /// It was imported or flattened, and the original is in this cluster, and attached.
+    BesideOriginal,
+    Restored,
+}
+
+impl Kinship {
+    pub fn of(
+        file: &ClusterFile,
+        map: &ClusterMap,
+        volume: &Volume,
+        home: Option<(ClusterId, VolumeId)>,
+    ) -> Self {
+        let is_attached = |id| map.volumes.attachment(id).is_some();
+        match home {
+            Some(home) if home == (file.id, volume.id) => Self::Own,
+            _ if map.volumes.clones.0.contains_key(&volume.id) => Self::Clone,
+            Some((cluster, id)) if cluster == file.id && is_attached(id) => Self::BesideOriginal,
+            None if volume.attachment.is_some() => Self::Own,
+            _ => Self::Restored,
+        }
+    }
+
+    pub fn choose(self, asked: Option<Role>) -> Result<Role> {
+        Ok(match (self, asked) {
+            (Self::Own, Some(Role::Standby { .. } | Role::Separate)) => bail!(
+                "an instance has run on it, so it is no fresh copy; clone or import a snapshot, \
+                 and name that volume"
+            ),
+            (_, Some(role)) => role,
+            (Self::Own | Self::Restored, None) => Role::Original,
+            (Self::BesideOriginal, None) => {
+                println!(
+                    "The original's volume is still attached, so this copy will not act for it. \
+                     To replace the original, rebuild with --as-original before the first start."
+                );
+                Role::Harmless
+            }
+            (Self::Clone, None) => Role::Separate,
+        })
+    }
+}
+
+impl Role {
+    /// Edits a directory that was just rebuilt from the volume of this name. Its first start stores that.
+    pub fn set_up(&self, name: &str) -> Result<()> {
+        if *self == Self::Original {
+            return Ok(());
+        }
+        let mut settings = Vec::from(HARMLESS);
+        // A primary knows its synchronous standbys by this name.
+        if setting("cluster_name")?.is_none_or(|it| !it.is_empty()) {
+            settings.push(("cluster_name", name));
+        }
+        match self {
+            Self::Original | Self::Harmless => {}
+            Self::Standby { primary, slot } => {
+                settings.retain(|it| !it.0.starts_with("primary_"));
+                settings.extend([("primary_conninfo", &**primary), ("primary_slot_name", slot)]);
+            }
+            Self::Separate => settings.extend(EMPTY_IF_SEPARATE.into_iter().zip(iter::repeat(""))),
+        }
+        for (name, value) in settings {
+            if setting(name)?.is_none_or(|it| it != value) {
+                set(name, value)?;
+                // It may have a password.
+                let shown =
+                    if name == "primary_conninfo" && !value.is_empty() { "..." } else { value };
+                println!("postgresql.auto.conf now has {name} = '{shown}'");
+            }
+        }
+        if *self != Self::Harmless {
+            children(SLOTS)?.iter().try_for_each(fs::remove_dir_all)?;
+            for signal in ["standby.signal", "recovery.signal"] {
+                unless_missing(fs::remove_file(signal))?;
+            }
+        }
+        if let Self::Standby { .. } = self {
+            File::create("standby.signal")?;
+        }
+        Ok(())
+    }
+}
+
+/// Brings the working directory's instance to a clean stop, with no network and no background process.
+pub fn recover() -> Result<()> {
+    let directory = format!("--data_directory={}", env::current_dir()?.display());
+    // This host may have less memory than the original's.
+    let small = ["--shared_buffers=128MB", "--huge_pages=off"];
+    let output = postgres(&["--single", "-D", ".", &directory, small[0], small[1], "template0"])?;
+    let log = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "PostgreSQL could not recover the copy:\n{}", log.trim());
+    Ok(())
+}
+
+/// Call it after [`recover`]. The log starts afresh, as after a conversion, with the checkpoint's
+/// segment as a file. One write of the head makes that count, and the directory is then of no use.
+pub fn give_new_identity(blocks: &mut Blocks) -> Result<()> {
+    let Label::Head(mut head, lists) = Label::read(&blocks.volume)? else {
+        bail!("it has no head")
+    };
+    ensure!(head.is_stopped_primary(), "its instance has not stopped cleanly");
+    let mut skeleton = Skeleton::load(blocks, head.skeleton)?;
+    blocks.space.require_lists(lists)?;
+    blocks.space.reset(&skeleton.lengths())?;
+
+    let (segments, identifier) = (head.wal.segments, random::number() >> 1);
+    for path in children(WAL)?.into_iter().filter(|it| kind(it) == Kind::Segment) {
+        let is_needed = Segments::timeline(&path) == head.timeline()
+            && segments.start(&path) >= head.redo_segment();
+        let changed = match is_needed {
+            true => File::options()
+                .write(true)
+                .open(&path)
+                .and_then(|file| file.write_all_at(&identifier.to_ne_bytes(), IDENTIFIER)),
+            false => fs::remove_file(&path),
+        };
+        changed.context(path)?;
+    }
+    for directory in ["archive_status", "summaries"] {
+        children(&format!("{WAL}/{directory}"))?.iter().try_for_each(fs::remove_file)?;
+    }
+    head.set_identifier(identifier);
+    head.instance = random::number();
+    head.wal = wal::start_afresh(blocks, &head.wal, random::number())?;
+    head.skeleton = skeleton.save(blocks, Occasion::Conversion(segments))?;
+    head.write(blocks)
+}

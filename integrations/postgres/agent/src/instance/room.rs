@@ -1,0 +1,70 @@
+//! Makes room while the servers' disks are full, when nothing can be written.
+//!
+//! An agent whose write was refused leaves a note. The next start then discards all that PostgreSQL's
+//! first checkpoint would remove, before it writes anything.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use anyhow::{Error, Result};
+use onecopy_client::Failure;
+use onecopy_postgres_channel::Retention;
+
+use super::blocks::Blocks;
+use super::head::Head;
+use super::layout::{SLOTS, children};
+use super::skeleton::Skeleton;
+use super::{slot, wal};
+
+const NOTE: &str = "onecopy_disks_full";
+const WAY_ON: &str = "no room; if a slot keeps WAL, delete its directory in pg_replslot or set \
+                      max_slot_wal_keep_size, and start again";
+
+/// Leaves the note if that is what the error is about, and then adds the way on.
+pub fn note_if_full(error: Error) -> Error {
+    if !is_about_full_disks(&error) {
+        return error;
+    }
+    match File::create(NOTE) {
+        Ok(_) => error.context(WAY_ON),
+        Err(cause) => error.context(format!("cannot make {NOTE}: {cause}")),
+    }
+}
+
+fn is_about_full_disks(error: &Error) -> bool {
+    use onecopy_client::Error::{Failed, NoRoomToKeep};
+    let mut causes = error.chain().filter_map(|it| it.downcast_ref());
+    causes.any(|it| matches!(it, Failed { cause: Failure::DiskFull, .. } | NoRoomToKeep { .. }))
+}
+
+pub fn is_lacking() -> bool {
+    Path::new(NOTE).exists()
+}
+
+/// Call it once a start has stored all that it has to.
+pub fn forget_lack() {
+    let _ = fs::remove_file(NOTE);
+}
+
+/// Call it once the working directory has been made, with the slots that are to stay.
+pub fn make(blocks: &mut Blocks, head: &Head, skeleton: &Skeleton, keeps: Retention) -> Result<()> {
+    let mut wanted = head.redo().saturating_sub(keeps.least);
+    for path in children(SLOTS)? {
+        let Ok(bytes) = fs::read(format!("{path}/state")) else { continue };
+        if let Some(slot) = slot::State::decode(&bytes).filter(|it| it.restart > 0) {
+            wanted = wanted.min(slot.restart.max(head.redo().saturating_sub(keeps.most_for_slots)));
+        }
+    }
+    if keeps.summarizes {
+        wanted = wanted.min(skeleton.paths().filter_map(summary_end).max().unwrap_or(0));
+    }
+    crate::log("the servers' disks were full, so WAL that nothing keeps is discarded");
+    wal::discard_before(blocks, head, skeleton, keeps.archives, wanted)?;
+    blocks.space.discard_garbage()
+}
+
+/// Its name has a timeline and two LSNs.
+fn summary_end(path: &str) -> Option<u64> {
+    let name = path.strip_prefix("pg_wal/summaries/")?.strip_suffix(".summary")?;
+    u64::from_str_radix(name.get(24..)?, 16).ok()
+}

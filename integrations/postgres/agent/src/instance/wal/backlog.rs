@@ -1,0 +1,108 @@
+//! The WAL that is only kept, for slots or by `wal_keep_size`. A start does not read it.
+//!
+//! So its files may be empty or damaged until they are [fetched](super::fetch), which PostgreSQL asks
+//! for before it opens one. WAL that is due for the archive is no part of it, as an archive's command
+//! may read any of that.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+
+use anyhow::{Context, Result};
+
+use super::chunks::Start;
+use super::fetch::Fetch;
+use super::segment::done_status;
+use super::{Anchor, Chunks, Seals, Segments};
+use crate::instance::blocks::Blocks;
+use crate::instance::head::Head;
+use crate::instance::skeleton::Skeleton;
+
+pub struct Backlog {
+    anchor: Anchor,
+    /// The first LSN and the timeline of each file that has yet to be fetched.
+    files: BTreeSet<(u64, u32)>,
+}
+
+/// The chunk from which the log has all that recovery and the archive need, and the WAL from `wanted`
+/// on. Gives none if that is its first.
+pub(super) fn first_read(
+    chunks: &Chunks,
+    head: &Head,
+    skeleton: &Skeleton,
+    archives: bool,
+    wanted: u64,
+) -> Option<Start> {
+    let segments = head.wal.segments;
+    let redo = if skeleton.has("backup_label") { 0 } else { head.redo() };
+    let due = skeleton.segments().filter(|it| archives && !skeleton.has(&done_status(it)));
+    let needed = due.map(|it| segments.start(it)).fold(redo.min(wanted), u64::min);
+    let earlier = chunks.starts().into_iter().take_while(|&(number, (_, start))| {
+        number <= skeleton.log_block() && start < needed - segments.offset(needed)
+    });
+    // One more comes first, as a gap is mended from the piece before it.
+    Vec::from_iter(earlier).into_iter().skip(1).nth_back(1)
+}
+
+/// Discards the WAL that is before `wanted`, and that neither recovery nor the archive needs. Its
+/// readers then find it lost.
+pub fn discard_before(
+    blocks: &mut Blocks,
+    head: &Head,
+    skeleton: &Skeleton,
+    archives: bool,
+    wanted: u64,
+) -> Result<()> {
+    let chunks = Chunks::load(blocks, &head.wal)?;
+    let first = first_read(&chunks, head, skeleton, archives, wanted);
+    chunks.discard_before(blocks, first.map_or(0, |(number, _)| number))
+}
+
+impl Backlog {
+    /// That of a start which has read the log from `first_read` on. It makes the files that are
+    /// missing, with no bytes, as PostgreSQL goes by their names.
+    pub(super) fn new(
+        anchor: Anchor,
+        skeleton: &Skeleton,
+        first_read: Option<Start>,
+        chunks: &Chunks,
+        redo: u64,
+    ) -> Result<Self> {
+        let (segments, mut files) = (anchor.segments, BTreeSet::new());
+        let Some((_, read)) = first_read else { return Ok(Self { anchor, files }) };
+        let (_, (_, oldest)) = chunks.starts()[0];
+        for path in skeleton.segments() {
+            let (timeline, start) = (Segments::timeline(path), segments.start(path));
+            let is_unread = timeline < read.0 || start <= read.1;
+            if is_unread && start + segments.0 <= redo && start + segments.0 > oldest {
+                if start >= oldest && !fs::exists(path)? {
+                    let made = File::create(path).and_then(|it| it.set_len(segments.0));
+                    made.with_context(|| format!("cannot make {path}"))?;
+                }
+                files.insert((start, timeline));
+            }
+        }
+        Ok(Self { anchor, files })
+    }
+
+    /// No file of it starts at this LSN, or later.
+    pub fn end(&self) -> u64 {
+        self.files.last().map_or(0, |(start, _)| start + 1)
+    }
+
+    /// Fetches each timeline's file of the segment that starts at this LSN, unless that was done.
+    pub fn fetch(
+        &mut self,
+        blocks: &mut Blocks,
+        chunks: &Chunks,
+        seals: &Seals,
+        start: u64,
+    ) -> Result<()> {
+        let (files, mut parent) = ((start, 0)..=(start, u32::MAX), None);
+        for &(_, timeline) in self.files.range(files.clone()) {
+            let fetch = Fetch { blocks, chunks, anchor: &self.anchor, timeline, start };
+            parent = Some((timeline, fetch.run(seals, parent)?));
+        }
+        self.files.extract_if(files, |_| true).count();
+        Ok(())
+    }
+}
