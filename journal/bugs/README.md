@@ -1,0 +1,77 @@
+# The open bugs
+
+This is the long form of the [known issues](../../README.md#known-issues), with the way to avoid each. The other files here tell one bug's story each, open or fixed.
+Each row has a test that is expected to fail, which [tests/cases](../../tests/cases/open.txt) lists under its number.
+
+## Lost writes and wrong answers
+
+The first four have no fix, as the same bytes also arise where the cluster must serve. They are among [the assumptions](../../docs/guarantees.md#the-assumptions).
+
+| number | what happens, and when | how to avoid it |
+|---|---|---|
+| 162 | A node that is paused with all its clocks standing still, or cloned with its memory, may answer from old frames for 1.25 s. | Have the hypervisor set the wall clock on resuming. Clone no running node. |
+| 103 | All the coordinators are set back, and so is every disk that they wait for. Old blocks are served. | Use a backup only through `restore`. |
+| 140 | `restore` takes an older copy of a disk for the latest, if nothing that is left saw further. | Survey the original disks. |
+| 112 | 0.2.0 or 317d1f6 is killed for an upgrade, a disk has dropped its last write, and its partner's is old or empty. Older blocks are served. | Stop servers with `SIGTERM`. |
+| 115 | In an upgrade from 0.2.0, a disk had lost a write that its mirror never had, and the page in its place has the same CRC, in a store whose CRCs never repeat. [It is served](115-crcs-that-repeat.md#what-is-left), as 0.2.0 did. | Stop 0.2.0 while it is healthy. |
+| 1050 | An SQLite program sets a trace inside a transaction, or just before it asks for the time. A write to a temporary full-text table or R*Tree then fails, and the process freezes for 3 s. It can then read [an old schema or old rows](1050-a-left-over-first-page.md#what-is-left-and-why-no-refusal-works). So can one whose SQLite has no profiler. | Set a trace as the database opens. |
+| 1201 | An old client of an exclusive NBD gateway is behind a relay. Or the gateway has lost its note, and the volume was deleted and made again. That client may [overwrite another host's blocks](1201-a-new-container-had-no-note.md#what-an-independent-test-found). | Use no relay. End a volume's clients before you delete it. |
+| 127 | A mirror takes over, answers a read, and is lost before its term has begun. After `declare-lost --accept-data-loss`, [a write that it had dropped appears](127-a-merge-revives-dropped-writes.md). | Check the databases afterwards. |
+
+## Security
+
+| number | what happens, and when | how to avoid it |
+|---|---|---|
+| 204 | A running node that hears no coordinator and no true server believes someone who has a revoked server's key [for up to 13 s](204-revoked-keys-believed.md#closed-for-running-nodes), or for good until an upgrade from 0.4.0 is finalized. An idle one that renews no lease does so for 9 s from its next call. | Finalize the upgrade. |
+| 215 | A node, even one that may only read, can fail an `audit` by showing copies that it was never granted. [No fix exists](215-invented-copies.md). | Revoke the node that the findings name. |
+| 216 | A node that also has a server's key can stop a shard until `accept-loss`, unless that key has been revoked. So can a node with [a server's signature](216-a-false-proof.md) from a copy of the cluster, or from before a `restore`. | Revoke the key. Give a copy its own authority. |
+
+## Crashes, growth, and states with no way out
+
+| number | what happens, and when | how to avoid it |
+|---|---|---|
+| 1087 | The coordinators ran on a backup by mistake, and a server took its map. With their latest directories back, [every shard waits](1087-a-server-that-took-the-backup.md) for that server. | [Declare it lost](../../docs/coordinators.md#epochs), and start it empty. |
+| 886 | SQLite has no unwind tables, or is static and older than 3.39. `sqlite3_serialize` inside a transaction [never returns](886-sqlite-serialize-never-returned.md) if a block is lost, or its snapshot has been overwritten. | Use the backup API. |
+| 1117 | A PostgreSQL instance goes back to 0.4.0, whose first start is killed. This release then [takes its volume for damaged](1117-after-half-a-start-of-0.4.0.md). | Start it with 0.4.0 once more. |
+| 1093 | PostgreSQL's volume loses WAL inside a record that a crash has torn. Or it loses a timeline's last WAL, and the block before that has no whole record or is no later than the last checkpoint's, as after a segment switch. The instance [does not start](1093-a-gap-that-local-wal-could-fill.md), even with a whole `pg_wal` copied in. | Restore a backup, and recover it with that WAL. |
+| 1120 | PostgreSQL's host is lost, and so are both copies of a block in a long record that runs from before the oldest kept WAL into the checkpoint's segment. The instance [does not start](1120-a-gap-in-a-long-record.md). | Restore a backup. |
+| 1103 | Both copies of a block in a PostgreSQL primary's current segment are lost, and its `pg_wal` cannot replace it, as after a `rebuild`. A standby that reconnects [is refused](1103-a-standby-is-refused-at-a-gap.md). | Make the standby again. |
+| 309 | A discarded block costs each copy about 30 to 45 bytes of memory until its volume is deleted, or from 3 bytes if its neighbours went with it, as [forgetting it is unsafe](309-discarded-blocks-cost-memory.md). | Allow for every block that was ever written. |
+| 893 | A disk with no byte free serves only reads, and its server cannot restart, on btrfs, or on XFS if it filled before the server noticed a `cp` of its store. | Free some space. |
+| 1046 | A shard has moved, and has a damaged block or a suspect disk. Its former server then keeps its copy, and [no volume that is shrunk can grow again](1046-a-kept-copy-holds-shrinks-up.md). | Write or cut off what `lost-blocks` lists, or replace that disk. |
+
+## Calls that wait over 5 s, or fail
+
+No answer is wrong.
+
+| number | what happens, and when | how to avoid it |
+|---|---|---|
+| 425 | Of only two servers, one goes on alone as their link stalls. A node that then loses it waits until either link works. | Run three servers. |
+| 409 | A failover takes over 5 s if a sync of the coordinators' disks takes over about 600 ms. Losing their leader and a server at once takes 1.2 s and five syncs. Under steady writes, losing only a server takes [up to five syncs](409-slow-syncs-delay-a-failover.md). | Give them fast disks. |
+| 412 | The coordinators' majority needs a slow link, as one is down or all are far apart. A failover then takes [over 5 s](412-a-leader-on-a-slow-link.md): with their leader lost too, 6.5 s at a round trip of 400 ms, and 12 s at 800 ms. It takes longer if their connections must be dialled again. From about a second on, that link makes no majority, and nothing is served. | Mend the link, or run five coordinators of which four are near each other. |
+| 1112 | The host of a server and of the leading coordinator gets a round trip of about 0.9 s. Calls [wait up to 7 s](1112-the-leaders-host-becomes-distant.md) before its shards fail over. | Stop that server until its link is mended. |
+| 420 | A link is too narrow for the load, and no node can [show another server's to be twice as wide](../a-links-rate.md): all are narrow, or the nodes are far away, short of CPU, or on the slow one of only two servers. Calls queue and may time out. A queue of over a second costs a server its shards, even if all have one. | On `calls-queue` in `status`, lower the load or drain that server. |
+| 1079 | All disks' syncs, or all links between mirrors, turn slow at once under many writers. [Credit falls and grows again](1079-credit-collapses-on-slow-syncs.md#left), so with syncs of 600 ms, writes can take 9 s or more meanwhile. | Keep the default `timeout`, or a longer one. |
+| 468 | A server loses 25 to 40% of its packets. Enough heartbeats may pass that it [keeps its shards for a while](468-a-lossy-link.md), and calls now and then wait about 5 s. | Stop that server until its link is mended. |
+| 473 | A server's lane gets no CPU at all for 750 ms. It [counts as hung](473-a-starved-lane-loses-its-lead.md), so its shards fail over and are resynced. | Run no other heavy work on a server's cores. |
+| 310 | All servers restart at once under 500 nodes or more, or hundreds of busy nodes start at once, with almost no CPU to spare. The nodes [reconnect so slowly](../a-crowd-of-nodes.md#left) that calls time out. | Restart one failure domain at a time. Give the servers more cores, or pause some nodes until it is over. |
+
+## Smaller promises
+
+| number | what happens, and when | how to avoid it |
+|---|---|---|
+| 721 | A bulk load or a deep scan uses up a server's cores. Another volume's p99 of writes then grows [three to seven times](721-light-links-first.md), and that of its reads two to five times. | Give the servers more cores, or keep fewer of the load's calls in flight. |
+| 347 | A fork takes over 250 ms, and lands just as another thread opens a connection. Or a program's first connect comes during a fork. [The child keeps those open](347-sqlite-hung-a-fork.md), so if the parent dies, the servers take it for frozen and wait out its lease. | Keep fork handlers short and connect before forking, or have the child `exec`. |
+| 348 | A debugger stops one thread of a server just while that holds a lock of the store, or sends to a coordinator. [The other lanes stop too](348-a-lane-stopped-under-a-lock.md). If the partner is dead, calls wait until the thread runs. So do new connections, if it stops the main thread. | Stop no single thread of a server that has last copies. |
+| 932 | If an SQLite program sets `SQLITE_LIMIT_ATTACHED` to 0 inside a transaction, [the old limit returns](932-nine-small-defects.md) at its end. `PRAGMA "main".page_count`, in that very spelling, copies the database. | Set limits outside transactions, and leave the quotes out. |
+| 520 | Without `--exclusive`, the NBD gateway drops unanswered writes that came before `NBD_CMD_DISC` if the client closes at once, as [they must not land late](520-nbd-at-the-end.md). | Wait for the answers, or for the gateway to close. |
+| 1111 | The coordinators' lead moves while a sick server is out, as it does if that server's link drops large packets. `status` and `sick_server` then [no longer name it](1111-a-sick-server-sends-the-lead-round.md). | On `unprotected` with every server up, check the one that leads no shard. |
+| 1078 | A server hands its shards over and stops, and its heir dies with no write made. `declare-lost` [calls them at risk](1078-a-false-risk-after-a-hand-over.md), though no write is lost. | Add `--accept-data-loss`. |
+| 402 | A retried write ends as "outcome unknown" if over 5,120 other programs have written to its shard meanwhile. | Keep programs connected. |
+
+## Seen, but with no test yet
+
+- **Hundreds of servers can overrun the coordinators' network.** If it cannot carry even their leases, every call waits. [Scale](../../docs/scale.md#what-a-large-clusters-coordinators-need) says what they need.
+- **Many shards on a server that is short of CPU** [once made calls wait 20 s](../promise-check-10.md#what-broke). Three repeats since the fix of 909 have not.
+- **Beside a flood of writes to slow disks,** a light volume's writes [took 0.7 s where they take 0.05 s](../the-last-fixes-of-0.5.0.md#promises).
+- **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
