@@ -24,7 +24,7 @@ So no fixed depth suits every device, and a setting would be wrong by default on
 | Widen while commits come near the best time ever seen | A device with jitter is never near its best, though it overlaps well. |
 | **Compare commits that began beside another with those that began alone** | Chosen. Both meet the same load and the same jitter. |
 
-A change that finds the device busy waits half a commit, so overlap breaks even at a slowdown of 1.5. It also takes more flushes from whoever shares the device, so the limit is 1.25.
+A change that finds the device busy waits half a commit, so overlap breaks even at a slowdown of 1.5. It also takes more flushes from whoever shares the device, so the limit was 1.25, and [is now 1.16](#the-limit-and-what-a-hit-pays).
 The time runs from the hand-over, so waking another writer counts against overlap. A verdict against it fades, so that a few commits in a hundred try again.
 
 ## What it must not break
@@ -113,6 +113,38 @@ So overlap takes 7% off a write with flushes of 500 µs, for 6 to 15% more CPU.
 **The rule is too lenient on the shared disk.** We had expected it to turn overlap off there, and it did not. Over both sets of runs a write was slower with it in four of six rounds.
 Those commits took twice as long as lone ones in the mean, but the rule caps each stall. It also cannot see that its flushes slow the lone commits and the witnesses.
 With flushes of 500 µs the slowdown is under 1.09, so a limit of about 1.15 is the first thing to try.
+
+## The limit, and what a hit pays
+
+Whole runs differed by more than the limits did, so these took turns [in slices of one run](the-whole-machine-at-the-peak.md#method), on a Zen 3. The limit applies to the store and the witness alike. Cells are medians of the slices, in µs.
+
+| | a write | a hit | CPU of the writers and coordinators, for a read |
+|---|--:|--:|--:|
+| the shared disk: 1.25 | 2,190 | 56.6 | 65.5 |
+| **1.15** | 2,100 | 54.3 | 46.7 |
+| no overlap | 2,140 and 2,090 | 52.8 and 53.1 | 34.2 |
+| flushes of 500 µs: 1.25 | 1,840 | 60.7 | 68.2 |
+| **1.15** | 1,820 | 60.6 | 68.6 |
+| no overlap | 2,170 | 53.3 and 54.6 | 20 |
+
+So on the shared disk overlap gains a write nothing, and 1.15 ends most of it. In a later run, turning the rest off changed a hit by under 1%, and a write by -3% at the store and 0 at the witness.
+With 1.12, writes with flushes of 500 µs took 2 and 5% longer on a busy host. At 1.15, one stall of four commits would have ended overlap, which a test forbids. So the limit is 1.16.
+
+**Where overlap pays, a hit is slower.** These are two more runs with flushes of 500 µs and a floor of 616, with [coordinators that poll](a-coordinator-polls.md).
+
+| overlap | a write | a hit | hits over 150 µs | all reads |
+|---|--:|--:|--:|--:|
+| none | 2,160, 2,110 | 48.8, 46.9 | 1.2%, 0.9% | 107, 103 |
+| at the store | 1,960, 1,930 | 51.6, 50.0 | 1.6%, 1.4% | 110, 108 |
+| at the witness | 1,960, 1,950 | 51.2, 49.7 | 1.6%, 1.7% | 110, 108 |
+| **at both** | 1,800, 1,770 | 54.0, 50.7 | 2.1%, 2.0% | 112, 109 |
+| at both, with two commits at most | 1,810, 1,760 | 52.7, 47.8 | 1.8%, 1.2% | 111, 106 |
+
+A write gains 350 µs, and the ten reads that come with it lose 55 together. So both stay, and **the goal that a hit be no slower is missed,** by 8 to 13%.
+We guessed that woken writers took the lanes' cores, but the lanes switch no more often. They make no more sends either, yet work an eighth longer, and the nodes 5%. We did not find why.
+Two commits at most may win back a third, which is at the edge of the noise. It was not timed under more writes, where it would queue them, so four stay.
+
+Two more things gave a write nothing: an empty commit beside one other, and heads that always allow four.
 
 ## The hand-over
 

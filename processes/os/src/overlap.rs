@@ -5,8 +5,8 @@
 
 use std::time::Duration;
 
-/// Overlap pays up to this slowdown.
-const BREAK_EVEN: f64 = 1.25;
+/// Overlap pays up to this slowdown. One stall of four commits must stay below it.
+const BREAK_EVEN: f64 = 1.16;
 /// What one commit counts for in a mean.
 const WEIGHT: f64 = 1.0 / 32.0;
 /// Each lone commit takes this part off the slowdown, so that overlap is tried again.
@@ -65,6 +65,12 @@ mod tests {
         assert_eq!(share(&mut overlap, 500, 550), 0.5);
         assert!((0.001..0.03).contains(&share(&mut overlap, 500, 850)));
         assert!(share(&mut overlap, 100, 110) > 0.45);
+    }
+
+    /// As on a disk that several processes share, whose lone commits are slowed by the others'.
+    #[test]
+    fn a_slowdown_of_a_fifth_is_too_much() {
+        assert!(share(&mut Overlap::default(), 500, 600) < 0.15);
     }
 
     #[test]
