@@ -1,0 +1,45 @@
+# A coordinator polls for notes
+
+**Problem.** Under a twelfth's load a write took 3.0 times the floor with flushes of 500 µs, against a goal of 2.5, and about 5 times with flushes of 20 µs.
+[The longest hop](a-writes-hops.md#left) was a coordinator's wake-up. The lane that sends a note pays for three of those, while reads wait.
+
+## The roofline
+
+A trace with flushes of 500 µs and a floor of 624, before this change. These are medians, in µs from the moment that the primary orders a write.
+
+| the mirror has it | its writer begins | it reports the flush | the primary hears | the note leaves | a second coordinator has it | it answers | witnessed | sealed on both | committed |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 83 | 149 | 776 | 824 | 855 | 988 | 1,661 | 1,708 | 1,675 | 1,811 |
+
+The two flushes with their writes take 1,300, or 2.1 floors. The goal leaves 260 µs for all hops, and they take 600 with the way from the caller and back. No hop has over 133.
+The seal ends with the witness, so shortening one of them gains little. **That goal is out of reach on this machine,** where a thread takes 60 µs to wake.
+
+On the shared disk a commit waits 350 µs for its turn, and then takes 800, where a bare write takes 442. Six processes queue at one device, twice in a row. No switch moved that by over 3%.
+
+## Options
+
+Switches took turns [in slices of one run](the-whole-machine-at-the-peak.md#method), on 32 cores of a Zen 3. Commit 8764ecd5 has them. Cells are changes in percent, one figure a run. Writes are good to 1 or 2 points, and the last column to 5 to 10.
+
+| | flushes | a write | a hit | hits over 150 µs |
+|---|---|---|---|---|
+| a coordinator polls as a lane does | 500 µs | -1, -3, -6, -2 | -2, -5, -5, -1 | -11, -23, -23, -11 |
+| | 20 µs | -13, -11 | -1, 0 | -11, -17 |
+| | the shared disk | -2 | -3 | -21 |
+| **it polls only a second after its last long yield** | 500 µs | -3 | -3 | -22 |
+| | 20 µs | -9 | 0 | -18 |
+| it first yields, and polls only if that was quick | both | no different from the first row | | |
+| a store's idle writer polls | 500 µs | -1, -3 | -3, 0 | -6, -3 |
+| | 20 µs | -5, -6 | +2, +2 | +1, +8 |
+| reads do not go first | 500 µs | -2, -2 | +2, +4 | +30, +41 |
+| | 20 µs | -7 | +4 | +41 |
+| notes are not spaced, or not gathered | 500 µs | -1, 0 | +1, +1 | +3, -1 |
+| writers and coordinators in `SCHED_BATCH` | 500 µs, 20 µs | -2, -1 | -1, +2 | -11, +3 |
+
+With flushes of 20 µs a write went from 733 to 649 µs, or from 5.0 to 4.4 times the floor. With 500 µs it is 1,740 to 1,800, or 2.8 to 2.9 times.
+[At the peak](the-whole-machine-at-the-peak.md#what-was-tried) it costs nothing that shows. Elsewhere it takes 23 to 32 µs of CPU for a read, or about a third of a core at each coordinator. An idle one still sleeps, and `poll = "0s"` ends it.
+A writer that polls takes as much for less, so it stays out.
+
+## Wrong guess
+
+We took a lane's [rests](polling.md) to be enough. But they let a third of the time go to long yields before they begin. That suits a lane, for which polling halves the wait. A coordinator gains a few percent, and each long yield holds up every write.
+With a busy loop on each of four cores, writes took 28% longer. With the longer rest they took 2% longer and 1% less, in two runs.
