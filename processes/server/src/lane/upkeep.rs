@@ -101,7 +101,6 @@ impl Lane {
         let hold_ups = [map_ancestry.writing_since(), front_pulse.overdue_since(now)];
         let recording_since = hold_ups.into_iter().flatten().min();
         self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
-        self.machine.server.note_wall_clock(clock::wall());
         self.machine.apply(Server::tick);
     }
 
@@ -120,11 +119,7 @@ impl Lane {
             self.lose_partner(partner, &"it has gone silent");
         }
         let Network { partners, links, .. } = &mut self.machine.net;
-        let mut light = Vec::from_iter(self.machine.server.light_callers(now).map(|conn| LinkId(conn.0)));
-        if !light.is_empty() && Server::knob(8) > 0.0 {
-            light.extend(partners.ids().into_iter().filter_map(|it| partners.open_link(it)));
-        }
-        links.set_light(light.into_iter());
+        links.set_light(self.machine.server.light_callers(now).map(|conn| LinkId(conn.0)));
         partners.dial(now, links);
         links.check_credentials(now);
         self.relays.expire(now);

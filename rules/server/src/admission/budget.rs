@@ -24,21 +24,6 @@ const DRAIN_GAP: Duration = Duration::from_secs(20);
 /// Until a rate is known.
 const FIRST: f64 = 128.0;
 
-/// TRIAL
-pub fn knob(at: usize) -> f64 {
-    static K: std::sync::OnceLock<Vec<f64>> = std::sync::OnceLock::new();
-    let all = [("KNEE", 4.0), ("WALL", 0.0), ("HALF", 0.0), ("CUT", 0.0), ("SHOW", 0.0), ("ALWAYS", 0.0), ("NOPOST", 0.0), ("X", 0.0), ("Y", 0.0)];
-    K.get_or_init(|| all.map(|(k, d)| std::env::var(format!("OC_{k}")).map_or(d, |it| it.parse().unwrap())).to_vec())[at]
-}
-
-#[derive(Clone, Copy, Default)]
-struct Cut {
-    open: f64,
-    made: Option<Time>,
-    before: (Duration, u32),
-    after: (Duration, u32),
-}
-
 /// What one or several lanes ask of the disk that they share.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct LaneLoad {
@@ -79,7 +64,6 @@ pub(super) struct Pressure {
     pub siblings: LaneLoad,
     /// Calls have waited for [`OVERDUE`].
     pub is_overdue: bool,
-    pub wall: Time,
 }
 
 #[derive(Default)]
@@ -104,10 +88,8 @@ pub(super) struct Budget {
     ration: Option<Ration>,
     is_draining: bool,
     drain_began: Time,
-    drained: Time,
     may_time_out: bool,
     has_light_volume: bool,
-    cut: Option<Cut>,
 }
 
 impl Budget {
@@ -153,9 +135,7 @@ impl Budget {
             self.loaded = now;
         }
         if ended > 0 {
-            let is_shared = pressure.has_light_volume || pressure.siblings.has_light_volume;
-            self.learn(wait, then - self.loaded > wait, is_shared || self.is_rationed());
-            if knob(3) > 0.0 { self.judge_cut(now, wait, ended as u32); }
+            self.learn(wait, then - self.loaded > wait);
             self.wait = (wait, now);
             // A lane that has measured first keeps the disk too busy for the others to.
             if self.doubts_unloaded_wait() {
@@ -166,33 +146,9 @@ impl Budget {
         }
     }
 
-    fn judge_cut(&mut self, now: Time, wait: Duration, ended: u32) {
-        let alone = self.unloaded_wait.unwrap_or_default();
-        let usual = (8 * alone).min(LEASE.max(2 * alone));
-        if wait <= self.target(false) || self.cut.is_none() && wait <= usual.mul_f64(knob(3)) {
-            self.cut = None;
-            return;
-        }
-        let open = self.ration.map_or(self.open, |it| it.credit.min(self.open));
-        let cut = self.cut.get_or_insert(Cut { open, ..Cut::default() });
-        let is_after = cut.made.is_some_and(|made| now - made > wait + TICK);
-        let sum = if is_after { &mut cut.after } else { &mut cut.before };
-        *sum = (sum.0 + wait * ended, sum.1 + ended);
-        if is_after && f64::from(cut.after.1) >= cut.open / 4.0 {
-            let [before, after] = [cut.before, cut.after].map(|(sum, n)| sum / n.max(1));
-            if knob(4) > 0.0 { eprintln!("verdict {before:?} {after:?} {}", cut.open); }
-            if after > before.mul_f64(0.75) {
-                self.unloaded_wait = Some(after.min(before).max(alone));
-                let open = cut.open;
-                self.ration.iter_mut().for_each(|it| it.credit = open.max(FIRST));
-            }
-            self.cut = None;
-        }
-    }
-
     /// Credit would have shortened a queue by now, so only a drain can tell what else it is.
     fn doubts_unloaded_wait(&self) -> bool {
-        knob(3) == 0.0 && self.is_rationed() && self.late_since.is_some_and(|since| self.wait.1 - since > LEASE)
+        self.is_rationed() && self.late_since.is_some_and(|since| self.wait.1 - since > LEASE)
     }
 
     /// Light callers are not held back, so their requests stay when the queue is drained.
@@ -208,10 +164,9 @@ impl Budget {
     }
 
     /// A pause makes one wait long, so only two in turn show that the device has become slower.
-    fn learn(&mut self, wait: Duration, is_unloaded: bool, is_busy: bool) {
+    fn learn(&mut self, wait: Duration, is_unloaded: bool) {
         let Some(known) = self.unloaded_wait.or(is_unloaded.then_some(wait)) else { return };
         let shown = if is_unloaded { wait.min(self.wait.0.max(known)) } else { wait.min(known) };
-        let shown = if is_busy && knob(2) > 0.0 && shown > known { known.max(shown.div_f64(knob(2))) } else { shown };
         let weight = shown.saturating_sub(known).div_duration_f64(QUEUE_TIME).clamp(0.25, 1.0);
         self.unloaded_wait = Some(known.mul_f64(1.0 - weight) + shown.mul_f64(weight));
     }
@@ -221,17 +176,10 @@ impl Budget {
         self.has_light_volume = pressure.has_light_volume;
         let is_shared = self.has_light_volume || pressure.siblings.has_light_volume;
         let in_time = self.meter.rate().map(|rate| rate * (2 * OVERDUE).as_secs_f64());
-        let was = self.may_time_out;
-        self.may_time_out = pressure.is_overdue || if knob(7) > 0.0 && now - self.drained < LEASE { was } else { in_time.is_some_and(|it| pressure.demand > it) };
-        if self.is_draining { self.drained = now; }
+        self.may_time_out = pressure.is_overdue || in_time.is_some_and(|it| pressure.demand > it);
         let target = self.target(is_shared && !self.may_time_out);
         let demand = pressure.demand.max(self.open);
-        let half = self.cut.map_or(0.0, |it| it.open / 2.0).min(self.most);
-        let least = self.done_in(target).max(self.floor(pressure)).max(half);
-        if let (Some(cut), Some(ration)) = (&mut self.cut, self.ration) && ration.credit <= least * 1.1 {
-            cut.made.get_or_insert(now);
-        }
-        if knob(4) > 0.0 && self.most < 1000.0 && demand > 0.0 { eprintln!("{:?} {:x} dem {demand:.0} open {:.0} credit {:?} wait {:?} base {:?} target {target:?} drain {} to {} cut {:?}", Duration::from_nanos(pressure.wall.0).as_millis(), self as *const _ as usize >> 4 & 0xfff, self.open, self.ration.map(|it| it.credit as u32), self.wait.0.as_millis(), self.unloaded_wait.map(|it| it.as_micros()), self.is_draining, self.may_time_out, self.cut.map(|it| (it.open as u32, it.made.is_some()))); }
+        let least = self.done_in(target).max(self.floor(pressure));
         let Some(Ration { credit, followed, .. }) = self.ration else {
             self.short_since = (demand > least).then(|| self.short_since.unwrap_or(now));
             if self.short_since.take_if(|since| now - *since >= QUEUE_TIME / 2).is_some() {
@@ -242,7 +190,7 @@ impl Budget {
         if !self.is_draining {
             self.drain_began = now;
         }
-        self.is_draining = (credit < self.most || is_shared && knob(5) > 0.0) && self.is_time_to_drain(if knob(1) > 0.0 { pressure.wall } else { now }, target.min(LEASE))
+        self.is_draining = credit < self.most && self.is_time_to_drain(now, target.min(LEASE))
             || credit < demand && self.doubts_unloaded_wait();
         if self.is_draining {
             self.ration = Some(Ration { credit, demand, followed: now });
@@ -284,7 +232,7 @@ impl Budget {
         let alone = self.unloaded_wait.unwrap_or_default();
         // However little credit there is, a write may have to wait for the commit before its own.
         let (knee, longest) = (KNEE * alone, LEASE.max(2 * alone));
-        longest.min(if has_light_volume { alone.mul_f64(knob(0)) } else { QUEUE_TIME.max(2 * knee) })
+        longest.min(if has_light_volume { knee } else { QUEUE_TIME.max(2 * knee) })
     }
 
     fn done_in(&self, time: Duration) -> f64 {
@@ -303,7 +251,7 @@ mod tests {
         let (mut budget, mut waits, mut open) =
             (Budget::new(1024), Waits::default(), VecDeque::new());
         let (has_light_volume, siblings, is_overdue) = Default::default();
-        let pressure = Pressure { demand: 100.0, flows: 1, has_light_volume, siblings, is_overdue, wall: Time::ZERO };
+        let pressure = Pressure { demand: 100.0, flows: 1, has_light_volume, siblings, is_overdue };
         for now in (1..2360).map(|tick| Time::ZERO + TICK * tick) {
             while let Some(began) = open.pop_front_if(|began| now - *began >= wait) {
                 waits.add(now - began, 1);

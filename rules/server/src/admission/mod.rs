@@ -77,7 +77,6 @@ pub(crate) struct Admission {
     /// How long writes took to reach all their disks.
     stored: Waits,
     overdue_until: Time,
-    wall: Time,
     /// For the writes that have no version yet.
     held: Place,
     /// For the blocks of ordered writes: the lane's, and each volume's.
@@ -100,7 +99,6 @@ impl Admission {
             ordered: 0,
             stored: Waits::default(),
             overdue_until: Time::ZERO,
-            wall: Time::ZERO,
             held: Place::default(),
             blocks: Place::default(),
             joined: Place::default(),
@@ -170,14 +168,6 @@ impl Admission {
 }
 
 impl Server {
-    /// TRIAL
-    pub fn knob(at: usize) -> f64 { budget::knob(at) }
-
-    /// Say so before each tick. By it all servers drain their queues together, and nothing else.
-    pub fn note_wall_clock(&mut self, wall: Time) {
-        self.host.admission.wall = wall;
-    }
-
     /// The connections whose volume is in use beside a heavy one. So nodes that share a volume never
     /// pass each other.
     pub fn light_callers(&self, now: Time) -> impl Iterator<Item = ConnId> {
@@ -237,7 +227,7 @@ impl Shards {
         let stored = host.admission.stored;
         let kinds = [(reads, Vec::new(), &host.activity.flash), (writes, parked, &stored)];
         for (direction, (open, parked, waits)) in Direction::ALL.into_iter().zip(kinds) {
-            let Admission { pools, last_asked, overdue_until, wall, .. } = &mut host.admission;
+            let Admission { pools, last_asked, overdue_until, .. } = &mut host.admission;
             let has_other_user = |volumes: &[VolumeId]| {
                 let is_other = |slot| volumes.iter().all(|&it| slot_of(it) != slot);
                 let is_used = |at: Time| at > Time::ZERO && now - at < IN_USE;
@@ -248,7 +238,6 @@ impl Shards {
                 open: &open,
                 parked: &parked,
                 waits,
-                wall: *wall,
                 is_overdue: now < *overdue_until,
                 siblings: loads.fold(LaneLoad::default(), LaneLoad::and),
             };

@@ -31,7 +31,6 @@ pub(super) struct Census<'a> {
     pub waits: &'a Waits,
     pub siblings: LaneLoad,
     pub is_overdue: bool,
-    pub wall: Time,
 }
 
 #[derive(Default)]
@@ -175,7 +174,7 @@ impl Pool {
     pub fn tick(
         &mut self,
         now: Time,
-        Census { open, parked, waits, siblings, is_overdue, wall }: Census<'_>,
+        Census { open, parked, waits, siblings, is_overdue }: Census<'_>,
         has_other_user: impl Fn(&[VolumeId]) -> bool,
     ) {
         let is_calm = self.flows.is_empty() && open.len() as f64 <= LIGHT;
@@ -193,7 +192,6 @@ impl Pool {
             has_light_volume: now < self.shared_until,
             siblings,
             is_overdue,
-            wall,
         };
         self.budget.observe(now, waits, open.len(), &pressure);
         self.budget.revise(now, &pressure);
