@@ -63,7 +63,7 @@ Light links' turns end then too, as they took another 30% of that rate. The quie
 
 ## Left open
 
-- Credit shortens only the disk's queue. [Light links go first](bugs/721-light-links-first.md) at the processor. A deep stream of RAM hits is not rationed at all.
+- Credit shortens only the disk's queue. [Light links go first](bugs/721-light-links-first.md) at the processor. A deep stream of RAM hits is not rationed at all. [Neighbours](neighbours.md) has what came later.
 - With a factor of 1.4 the scan ran no slower, so credit hardly holds a scan whose waits are the processor's.
 - A queue that is longer than the timeout still fails calls.
 

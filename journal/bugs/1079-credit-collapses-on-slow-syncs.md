@@ -13,11 +13,11 @@ In two runs, none of over 1,100 writes failed, and the longest took 2.9 and 3.9 
 
 **Cost.** On such a disk, a quiet volume's write may wait twice its own time behind a bulk load.
 
-## Left
+## Credit fell before it could grow
 
 When all disks turn that slow at once, credit must first fall for the lane to see that the wait is no queue, and then grow again. In those first 20 s, writes took up to 12.7 s, and in one run 6 failed.
 
-The simulator shows it too, and `many_writers_are_not_held_back_as_all_syncs_turn_slow` is expected to fail. 100 writers that hardly pause waited up to 19 s there. With 300, syncs of 100 ms were enough for 7 s.
+The simulator shows it too, and `many_writers_are_not_held_back_as_all_syncs_turn_slow` was expected to fail. 100 writers that hardly pause waited up to 19 s there. With 300, syncs of 100 ms were enough for 7 s.
 
 Three changes were built and undone. These are the longest waits of 100 writers who pause for 500 ms, as syncs come to take 600 ms, in eight timings or more:
 
@@ -32,3 +32,39 @@ None keeps to 5 s. With several lanes, 300 writers and syncs of 300 ms, the seco
 The likely cause is that a lane learns only while all lanes are nearly idle, and the first that has learnt fills the disk again. A drain of all lanes for one's sake was not built, as one slow mirror would then stop them all.
 
 [1089's second fix](1089-credit-stayed-at-its-least.md#with-many-nodes) came after these figures, and has a drain like the second try's. It cut the test's longest wait from 13.3 to 9.1 s.
+
+## A cut in place of a drain
+
+A drain costs three waits: one to empty the queue, one for a lone write, and a caller's own. So no drain keeps to 5 s where a write takes 1.8.
+
+**Fix.** A lane whose waits are far too long halves its credit, and compares. A queue's waits halve too. If they do not, it takes them for the unloaded wait and gives the credit back. That replaces the drain on doubt, and the borrowing of a sibling's unloaded wait.
+Three smaller things belong to it:
+
+- A lane begins to ration only once a request has ended during the shortage, unless over 512 are wanted: a crowd of 250 nodes sent 31,000 writes in vain meanwhile. While none ends it lets 128 in, as at its start.
+- It makes no cut while its own disk has a queue and at least half of its best rate. That count takes in all lanes and the mirrors' writes.
+- The meter is fed no more often than a lone request takes. It remembers 200 ms, so a batch of one write had made a disk seem fifty times slower.
+
+These are the longest waits in the simulator, in seconds:
+
+| writers, servers × lanes, syncs | before | now |
+|---|--:|--:|
+| 100, 2 × 1, 600 ms | 7.9 | 3.1, and 2.5 to 3.7 in twelve seeds |
+| 100, 2 × 4, 600 ms | 7.2 | 2.5 |
+| 300, 3 × 2, 300 ms | 4.3 | 2.2 |
+| 320, 3 × 4, 600 ms | 7.2 | 4.2 |
+| 300, 3 × 1, 600 ms | 12.7 | 3.7 |
+
+| tried on the way | result |
+|---|---|
+| The cut alone | 3.2 to 5.6 s in those twelve seeds, as callers had been waiting since before the first slow write ended. |
+| The cut without the disk's word | Twelve lanes on three disks took each other's queues for slowness, and a light volume's median write beside a flood went from 0.2 to 1.9 s. |
+| Comparing rates and not waits | A lane's share of a disk varies too much. It was wrong both ways. |
+| No cut unless over ten requests are open, and one for each spell | Up to 18.7 s. |
+| No cut if the slow writes had come behind only a few | 3.8 to 5.5 s, and a flood's start passed for slowness. |
+
+**Tests.** `many_writers_are_not_held_back_as_all_syncs_turn_slow` now passes, and `only_waits_that_do_not_follow_the_credit_show_a_slower_device` is new. It was not staged on real processes again.
+
+## Left
+
+With far more than 128 writers for a lane, the others wait until the cut has shown its result. `hundreds_of_writers_to_one_lane_are_not_held_back_as_all_syncs_turn_slow` is expected to fail.
+A first cut can also pass for a queue, as fewer writes wait for the commit before their own. With 300 writers on three servers of two lanes and syncs of 600 ms, three of twelve runs took 5.5 to 6.2 s.

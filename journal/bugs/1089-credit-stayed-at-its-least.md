@@ -32,5 +32,7 @@ Such a lane also takes a longer unloaded wait from its siblings, as the first to
 
 **Cost.** A true queue that stays over its target is drained more often than every 20 s. If callers that credit does not hold back make the queue, a lane may let in 1.25 s of work or more, and not 200 ms.
 
+**Since then,** [a cut](1079-credit-collapses-on-slow-syncs.md#a-cut-in-place-of-a-drain) has replaced that drain, and the same test holds.
+
 **Left.** The first seconds are [1079](1079-credit-collapses-on-slow-syncs.md#left). In a sixth run the mirrors were dropped, and the burst took 10 s.
 A trace of an earlier such run showed the link's own queue growing to 2.6 s from writes that were already open. Three runs shared four cores.

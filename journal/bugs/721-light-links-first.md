@@ -58,3 +58,5 @@ An idle EPYC, a debug build on tmpfs, three servers with a core each, and 5,000 
 Reads meet the goal, at 1.8 to 2.9 times, for about a tenth of the heavy volume's rate. Writes take 3.3 to 5.7 times as long: they still share the link to the mirror, and their commit waits for a whole round.
 
 A stream of RAM hits makes no volume heavy. A node that uses both kinds of volume has one connection for them, so its light calls pass nothing of its own.
+
+[Neighbours](../neighbours.md) goes on from here, with the writes and the RAM hits.

@@ -10,7 +10,17 @@ const NANOS_PER_SECOND: u64 = 1_000_000_000;
 /// Reads `CLOCK_BOOTTIME`. It counts suspended time, and all processes of a machine share it.
 #[inline]
 pub fn now() -> Time {
-    let time = clock_gettime(ClockId::Boottime);
+    read(ClockId::Boottime)
+}
+
+/// The wall clock, which hosts roughly share, and which may jump.
+pub fn wall() -> Time {
+    read(ClockId::Realtime)
+}
+
+#[inline]
+fn read(id: ClockId) -> Time {
+    let time = clock_gettime(id);
     Time(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
 }
 

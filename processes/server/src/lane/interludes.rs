@@ -1,5 +1,5 @@
 //! A bulk load or a scan makes rounds long. Between the long pieces of such a round, the lane serves
-//! the nodes of other, light volumes. See journal/bugs/721-light-links-first.md.
+//! the nodes of other, light volumes, and its partners. See journal/neighbours.md.
 
 use onecopy_net::{Inbox, Turns};
 

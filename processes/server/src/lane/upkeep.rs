@@ -101,6 +101,7 @@ impl Lane {
         let hold_ups = [map_ancestry.writing_since(), front_pulse.overdue_since(now)];
         let recording_since = hold_ups.into_iter().flatten().min();
         self.machine.server.note_disk(self.machine.store.queueing(), recording_since);
+        self.machine.server.note_wall_clock(clock::wall());
         self.machine.apply(Server::tick);
     }
 
@@ -119,7 +120,13 @@ impl Lane {
             self.lose_partner(partner, &"it has gone silent");
         }
         let Network { partners, links, .. } = &mut self.machine.net;
-        links.set_light(self.machine.server.light_callers(now).map(|conn| LinkId(conn.0)));
+        let mut light =
+            Vec::from_iter(self.machine.server.light_callers(now).map(|conn| LinkId(conn.0)));
+        // Their writes wait for the mirror's turn, and then for that of its answer.
+        if !light.is_empty() {
+            light.extend(partners.ids().into_iter().filter_map(|it| partners.open_link(it)));
+        }
+        links.set_light(light.into_iter());
         partners.dial(now, links);
         links.check_credentials(now);
         self.relays.expire(now);

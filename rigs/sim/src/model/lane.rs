@@ -133,6 +133,7 @@ impl Lane {
         }
         at.disk.check_bookkeeping(at.world.timeline.now());
         self.server.note_disk(at.disk.queueing(self.id), None);
+        self.server.note_wall_clock(at.world.timeline.now());
         self.drive(at, Server::tick);
         while self.server.continue_census() {}
         let Shared { host, me, ref table, .. } = *at.shared;

@@ -101,6 +101,27 @@ fn a_quiet_volume_waits_little_for_a_bulk_load_which_keeps_about_half_of_the_dis
     Ok(())
 }
 
+/// Each disk has the writes of two primaries, whose clocks differ. The flood outlasts three drains.
+#[test]
+fn a_quiet_volumes_wait_does_not_creep_up_beside_a_flood_of_three_servers() -> Verdict {
+    let homes = Vec::from_iter((0..12).map(|it| [it % 3, (it + 1) % 3].map(ServerId)));
+    let (volumes, sync_delay, record_delay) = (vec![true; 2], ms(12), ms(4));
+    let config =
+        Config { nodes: 3, homes, volumes, sync_delay, record_delay, ..config_with_spare() };
+    let config = Config { seal_delay: sync_delay, inspections: 0.0, ..config };
+    let mut sim = Sim::boot(with_near_witness(config))?;
+    for at in 0..3 {
+        sim.inject(&[SetLanes(at, 2), Crash(Host::Server(at)), Start(Host::Server(at))])?;
+    }
+    sim.await_health()?;
+    let [alone, beside] = [(&[][..], 2000), (&crowd(2, 300), 40_000)].map(|(crowd, span)| {
+        keep_writing(&mut sim, &[&[QUIET], crowd].concat(), ms(span)).map(|it| mean(&it[0]))
+    });
+    let (alone, beside) = (alone?, beside?);
+    assert!(beside < 7 * alone, "{alone:?} alone, and {beside:?} beside the flood");
+    Ok(())
+}
+
 #[test]
 fn a_quiet_node_passes_a_bulk_load_only_if_that_is_of_another_volume() -> Verdict {
     for (volume, light) in [(1, 1), (2, 0)] {
@@ -290,13 +311,19 @@ fn longest_wait_as_syncs_turn_slow(callers: u64) -> Verdict<Duration> {
     Ok(longest)
 }
 
-// A known issue: credit must fall before the lane can see that the wait is no queue.
 #[test]
-#[should_panic(expected = "a write waited for credit")]
 fn many_writers_are_not_held_back_as_all_syncs_turn_slow() {
     let [few, many] = [12, 100].map(|it| longest_wait_as_syncs_turn_slow(it).unwrap());
     assert!(few < ms(5000), "the syncs alone take {few:?}");
     assert!(many < ms(5000), "a write waited for credit, and took {many:?}");
+}
+
+// A known issue: a lane lets only 128 in until it has seen that the wait is no queue.
+#[test]
+#[should_panic(expected = "a write waited for credit")]
+fn hundreds_of_writers_to_one_lane_are_not_held_back_as_all_syncs_turn_slow() {
+    let longest = longest_wait_as_syncs_turn_slow(1000).unwrap();
+    assert!(longest < ms(5000), "a write waited for credit, and took {longest:?}");
 }
 
 /// The longest wait of 40 callers on all nodes, and of bursts of 85 writes of a block, once the

@@ -10,13 +10,16 @@ use onecopy_protocol::timing::{LEASE, TICK};
 use onecopy_wire::Time;
 use onecopy_wire::activity::Waits;
 
+use super::cut::{Cut, Finding};
 use super::{LIGHT, OVERDUE};
 
 /// The work that is let in.
 const QUEUE_TIME: Duration = Duration::from_millis(200);
-/// At so many times its unloaded wait, a device has most of its top rate. No more is let in while a
-/// light volume would wait behind it, and otherwise at least twice as much.
-const KNEE: u32 = 4;
+/// At so many times its unloaded wait, a device has nearly its top rate.
+const KNEE: f64 = 8.0;
+/// While a light volume would wait behind them, requests may take only so many times that wait. Less
+/// would leave a heavy volume far under half of a slow disk. See journal/neighbours.md.
+const BESIDE_LIGHT: f64 = 4.0;
 /// The least credit that a lane gives out.
 pub(super) const LEAST: f64 = 2.0;
 /// How often a lasting queue is drained, to see whether the unloaded wait has grown.
@@ -30,8 +33,6 @@ pub(crate) struct LaneLoad {
     /// At the busiest of them.
     open: f64,
     has_light_volume: bool,
-    /// The longest that any has measured.
-    unloaded_wait: Duration,
     /// What those that ration give out, and what their nodes want.
     credit: f64,
     demand: f64,
@@ -41,8 +42,7 @@ impl LaneLoad {
     pub(super) fn and(self, other: Self) -> Self {
         let (credit, demand) = (self.credit + other.credit, self.demand + other.demand);
         let has_light_volume = self.has_light_volume || other.has_light_volume;
-        let unloaded_wait = self.unloaded_wait.max(other.unloaded_wait);
-        Self { open: self.open.max(other.open), has_light_volume, unloaded_wait, credit, demand }
+        Self { open: self.open.max(other.open), has_light_volume, credit, demand }
     }
 }
 
@@ -64,6 +64,17 @@ pub(super) struct Pressure {
     pub siblings: LaneLoad,
     /// Calls have waited for [`OVERDUE`].
     pub is_overdue: bool,
+    /// The time by the wall clock.
+    pub wall: Time,
+    /// This server's disk has a queue, of any lanes' or servers' work, and is as quick as ever.
+    pub disk_is_loaded: bool,
+}
+
+impl Pressure {
+    /// Whether a light volume waits behind a heavy one at this disk.
+    fn is_shared(&self) -> bool {
+        self.has_light_volume || self.siblings.has_light_volume
+    }
 }
 
 #[derive(Default)]
@@ -71,6 +82,7 @@ pub(super) struct Budget {
     /// Bounds the memory that requests take, however quick the device.
     most: f64,
     meter: Meter,
+    metered: Time,
     work: Work,
     /// The last tick, and the sum of all waits by then.
     observed: (Time, Duration),
@@ -81,13 +93,12 @@ pub(super) struct Budget {
     /// When it last had a queue.
     loaded: Time,
     unloaded_wait: Option<Duration>,
-    /// Since when every wait has been over the longest target.
-    late_since: Option<Time>,
+    cut: Option<Cut>,
     /// Since when the demand has been over the limit.
     short_since: Option<Time>,
     ration: Option<Ration>,
     is_draining: bool,
-    drain_began: Time,
+    drained_until: Time,
     may_time_out: bool,
     has_light_volume: bool,
 }
@@ -100,8 +111,7 @@ impl Budget {
     pub fn load(&self) -> LaneLoad {
         let Ration { credit, demand, .. } = self.ration.unwrap_or_default();
         let Self { open, has_light_volume, .. } = *self;
-        let unloaded_wait = self.unloaded_wait.unwrap_or_default();
-        LaneLoad { open, has_light_volume, unloaded_wait, credit, demand }
+        LaneLoad { open, has_light_volume, credit, demand }
     }
 
     pub fn is_rationed(&self) -> bool {
@@ -128,27 +138,48 @@ impl Budget {
         let ended = waits.count() - self.work.done;
         self.work.done += ended;
         self.work.busy += if open > 0 { passed } else { passed.min(waited) };
-        self.meter.note(now, self.work);
+        // Or the meter would remember only the last batch of a slow device, however small.
+        if now - self.metered >= self.unloaded_wait.unwrap_or_default() {
+            self.meter.note(now, self.work);
+            self.metered = now;
+        }
         let wait = waited.div_f64(ended.max(1) as f64);
         self.open = waited.div_duration_f64(passed.max(wait)).max(open as f64);
         if self.is_loaded(pressure) {
             self.loaded = now;
         }
         if ended > 0 {
-            self.learn(wait, then - self.loaded > wait);
+            let is_busy = self.is_rationed() || pressure.is_shared();
+            self.learn(wait, then - self.loaded, is_busy);
             self.wait = (wait, now);
-            // A lane that has measured first keeps the disk too busy for the others to.
-            if self.doubts_unloaded_wait() {
-                let shown = pressure.siblings.unloaded_wait.min(wait);
-                self.unloaded_wait = self.unloaded_wait.max(Some(shown).filter(|it| !it.is_zero()));
+            match pressure.disk_is_loaded || self.has_just_drained() || wait <= self.target(false) {
+                true => self.cut = None,
+                false => self.try_cut(now, ended, wait),
             }
-            self.late_since = (wait > self.target(false)).then(|| self.late_since.unwrap_or(now));
         }
     }
 
-    /// Credit would have shortened a queue by now, so only a drain can tell what else it is.
-    fn doubts_unloaded_wait(&self) -> bool {
-        self.is_rationed() && self.late_since.is_some_and(|since| self.wait.1 - since > LEASE)
+    /// A drain lowers every rate for a moment, which says nothing of the device.
+    fn has_just_drained(&self) -> bool {
+        self.observed.0 < self.drained_until
+    }
+
+    /// A wait that is too long may be no queue, and less credit would then only lower the rate.
+    fn try_cut(&mut self, now: Time, ended: u64, wait: Duration) {
+        let Some(cut) = &mut self.cut else {
+            // Other lanes and servers keep a queue by their own measure, which may be a little longer.
+            let is_far_too_long = wait > self.times_unloaded(KNEE) * 3 / 2;
+            let open = self.open.clamp(2.0 * LEAST, self.most);
+            self.cut = is_far_too_long.then(|| Cut::new(now, open, wait));
+            return;
+        };
+        let Some(finding) = cut.observe(now, ended, wait) else { return };
+        if let Finding::Slower(alone) = finding {
+            self.unloaded_wait = self.unloaded_wait.max(Some(alone));
+            // Twice what was open, as it may now take twice that wait.
+            self.ration.iter_mut().for_each(|it| it.credit = 4.0 * cut.credit());
+        }
+        self.cut = None;
     }
 
     /// Light callers are not held back, so their requests stay when the queue is drained.
@@ -157,16 +188,19 @@ impl Budget {
         let has_slowed = self.ration.is_some_and(|it| it.credit <= LEAST)
             && self.unloaded_wait.is_some_and(|it| self.wait.0 > it.mul_f64(LEAST + LIGHT));
         let few = if self.is_draining || has_slowed { LEAST + LIGHT } else { LEAST };
-        // What a drain has left for a whole wait is not held back by credit.
-        let has_drained = self.is_draining && self.observed.0 - self.drain_began > self.wait.0;
-        let unheld = if has_drained && self.doubts_unloaded_wait() { self.open } else { 0.0 };
-        self.open.max(pressure.siblings.open).round() > few + unheld
+        self.open.max(pressure.siblings.open).round() > few
     }
 
-    /// A pause makes one wait long, so only two in turn show that the device has become slower.
-    fn learn(&mut self, wait: Duration, is_unloaded: bool) {
-        let Some(known) = self.unloaded_wait.or(is_unloaded.then_some(wait)) else { return };
-        let shown = if is_unloaded { wait.min(self.wait.0.max(known)) } else { wait.min(known) };
+    /// A pause makes one wait long, so only two in turn show that the device has become slower. While
+    /// it `is_busy`, a lone write waits for another lane's commit, and at first for all their queues.
+    fn learn(&mut self, wait: Duration, unloaded_for: Duration, is_busy: bool) {
+        let Some(known) = self.unloaded_wait.or((unloaded_for > wait).then_some(wait)) else {
+            return;
+        };
+        let commits = if is_busy { 2 } else { 1 };
+        let slower =
+            Some(wait.min(self.wait.0) / commits).filter(|_| unloaded_for > commits * wait);
+        let shown = wait.min(known.max(slower.unwrap_or_default()));
         let weight = shown.saturating_sub(known).div_duration_f64(QUEUE_TIME).clamp(0.25, 1.0);
         self.unloaded_wait = Some(known.mul_f64(1.0 - weight) + shown.mul_f64(weight));
     }
@@ -174,32 +208,37 @@ impl Budget {
     /// Begins to ration once a queue has stood for a while, and ends when all can have what they want.
     pub fn revise(&mut self, now: Time, pressure: &Pressure) {
         self.has_light_volume = pressure.has_light_volume;
-        let is_shared = self.has_light_volume || pressure.siblings.has_light_volume;
-        let in_time = self.meter.rate().map(|rate| rate * (2 * OVERDUE).as_secs_f64());
-        self.may_time_out = pressure.is_overdue || in_time.is_some_and(|it| pressure.demand > it);
-        let target = self.target(is_shared && !self.may_time_out);
+        if !self.has_just_drained() {
+            let in_time = self.meter.rate().map(|rate| rate * (2 * OVERDUE).as_secs_f64());
+            self.may_time_out = in_time.is_some_and(|it| pressure.demand > it);
+        }
+        self.may_time_out |= pressure.is_overdue;
+        let target = self.target(pressure.is_shared() && !self.may_time_out);
         let demand = pressure.demand.max(self.open);
-        let least = self.done_in(target).max(self.floor(pressure));
+        let halved = self.cut.as_ref().map(Cut::credit);
+        let least = halved.unwrap_or_else(|| self.done_in(target).max(self.floor(pressure)));
         let Some(Ration { credit, followed, .. }) = self.ration else {
             self.short_since = (demand > least).then(|| self.short_since.unwrap_or(now));
-            if self.short_since.take_if(|since| now - *since >= QUEUE_TIME / 2).is_some() {
+            // Only a request that has ended meanwhile can show a queue, but a crowd cannot wait for it.
+            let is_shown = |since| self.wait.1 >= since || demand > self.most;
+            let has_stood = |since: &mut Time| now - *since >= QUEUE_TIME / 2 && is_shown(*since);
+            if self.short_since.take_if(has_stood).is_some() {
                 self.ration = Some(Ration { credit: least, demand, followed: now });
             }
             return;
         };
-        if !self.is_draining {
-            self.drain_began = now;
-        }
-        self.is_draining = credit < self.most && self.is_time_to_drain(now, target.min(LEASE))
-            || credit < demand && self.doubts_unloaded_wait();
+        self.is_draining = (credit < self.most || pressure.is_shared())
+            && halved.is_none()
+            && self.is_time_to_drain(pressure.wall, target.min(LEASE));
         if self.is_draining {
+            self.drained_until = now + LEASE;
             self.ration = Some(Ration { credit, demand, followed: now });
             return;
         }
         // The lanes of one disk divide it by their demands, so that calls wait alike at all.
         let (credit, others) = (credit * self.correction(target, followed), pressure.siblings);
         let part = (credit + others.credit) * demand / (demand + others.demand).max(1.0);
-        let credit = (credit + (part - credit) / 4.0).clamp(least, self.most);
+        let credit = (credit + (part - credit) / 4.0).clamp(least, halved.unwrap_or(self.most));
         let followed = followed.max(self.wait.1);
         self.ration = (credit < demand).then_some(Ration { credit, demand, followed });
     }
@@ -220,23 +259,33 @@ impl Budget {
         self.done_in(2 * TICK).min(pressure.flows as f64).max(LEAST)
     }
 
-    /// It goes by the clock, so that a disk's lanes drain together. First the queue leaves, and then
-    /// a few more requests.
-    fn is_time_to_drain(&self, now: Time, queue: Duration) -> bool {
+    /// It goes by the wall clock, so that all lanes and servers that write to a disk drain together.
+    /// Or each would take the others' queue for its unloaded wait. First the queue leaves, and then a
+    /// few more requests.
+    fn is_time_to_drain(&self, wall: Time, queue: Duration) -> bool {
         let gap = self.unloaded_wait.map_or(DRAIN_GAP / 8, |_| DRAIN_GAP);
-        let phase = Duration::from_nanos(now.0 % gap.as_nanos() as u64);
+        let phase = Duration::from_nanos(wall.0 % gap.as_nanos() as u64);
         phase < queue + queue.min(2 * QUEUE_TIME) + 6 * TICK
     }
 
     fn target(&self, has_light_volume: bool) -> Duration {
+        match has_light_volume {
+            true => self.times_unloaded(BESIDE_LIGHT),
+            false => self.times_unloaded(KNEE).max(QUEUE_TIME),
+        }
+    }
+
+    fn times_unloaded(&self, factor: f64) -> Duration {
         let alone = self.unloaded_wait.unwrap_or_default();
         // However little credit there is, a write may have to wait for the commit before its own.
-        let (knee, longest) = (KNEE * alone, LEASE.max(2 * alone));
-        longest.min(if has_light_volume { knee } else { QUEUE_TIME.max(2 * knee) })
+        alone.mul_f64(factor).min(LEASE.max(2 * alone))
     }
 
     fn done_in(&self, time: Duration) -> f64 {
-        self.meter.rate().map_or(FIRST, |rate| rate * time.as_secs_f64()).clamp(LEAST, self.most)
+        let done = self.meter.rate().map_or(FIRST, |rate| rate * time.as_secs_f64());
+        // Nothing is known of a device that has stopped ending requests, until it ends one.
+        let is_unknown = !self.is_rationed() && self.meter.stalled_for() > self.target(false);
+        done.clamp(if is_unknown { FIRST } else { LEAST }, self.most)
     }
 }
 
@@ -251,8 +300,17 @@ mod tests {
         let (mut budget, mut waits, mut open) =
             (Budget::new(1024), Waits::default(), VecDeque::new());
         let (has_light_volume, siblings, is_overdue) = Default::default();
-        let pressure = Pressure { demand: 100.0, flows: 1, has_light_volume, siblings, is_overdue };
         for now in (1..2360).map(|tick| Time::ZERO + TICK * tick) {
+            let (demand, flows, wall) = (100.0, 1, now);
+            let pressure = Pressure {
+                demand,
+                flows,
+                has_light_volume,
+                siblings,
+                is_overdue,
+                wall,
+                disk_is_loaded: false,
+            };
             while let Some(began) = open.pop_front_if(|began| now - *began >= wait) {
                 waits.add(now - began, 1);
             }

@@ -7,8 +7,10 @@
 //! ended ones took. Only what has a limit for its memory is counted as it comes and goes.
 
 mod budget;
+mod cut;
 mod pool;
 mod shares;
+mod users;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +22,7 @@ use onecopy_wire::{Time, VolumeId};
 
 pub(crate) use self::budget::LaneLoad;
 use self::pool::{Census, Pool};
+use self::users::Users;
 use crate::lane::host::Cx;
 use crate::lane::shards::Shards;
 use crate::sessions::Caller;
@@ -71,12 +74,14 @@ pub(crate) enum WriteStage {
 pub(crate) struct Admission {
     /// Of reads that wait for the disk, and of writes.
     pools: [Pool; 2],
-    last_asked: Box<[Time; VOLUME_SLOTS]>,
+    users: Users,
     /// How many writes have been ordered, but for those that ended with no commit.
     ordered: u64,
     /// How long writes took to reach all their disks.
     stored: Waits,
     overdue_until: Time,
+    /// The wall clock at this tick.
+    wall: Time,
     /// For the writes that have no version yet.
     held: Place,
     /// For the blocks of ordered writes: the lane's, and each volume's.
@@ -92,13 +97,13 @@ fn slot_of(volume: VolumeId) -> usize {
 
 impl Admission {
     pub fn new() -> Self {
-        let last_asked = Box::new([Time::ZERO; VOLUME_SLOTS]);
         Self {
             pools: Direction::ALL.map(Pool::new),
-            last_asked,
+            users: Users::new(),
             ordered: 0,
             stored: Waits::default(),
             overdue_until: Time::ZERO,
+            wall: Time::ZERO,
             held: Place::default(),
             blocks: Place::default(),
             joined: Place::default(),
@@ -108,8 +113,8 @@ impl Admission {
 
     /// A volume that has only RAM hits is a neighbour too.
     #[inline]
-    pub fn note_request(&mut self, now: Time, volume: VolumeId) {
-        self.last_asked[slot_of(volume)] = now;
+    pub fn note_request(&mut self, volume: VolumeId) {
+        self.users.note_request(volume);
     }
 
     pub fn note_queue(&mut self, now: Time, wait: Duration) {
@@ -168,13 +173,23 @@ impl Admission {
 }
 
 impl Server {
+    /// Say so before each tick. It only has all servers drain their queues together.
+    pub fn note_wall_clock(&mut self, wall: Time) {
+        self.host.admission.wall = wall;
+    }
+
     /// The connections whose volume is in use beside a heavy one. So nodes that share a volume never
     /// pass each other.
     pub fn light_callers(&self, now: Time) -> impl Iterator<Item = ConnId> {
-        let heavy = || self.host.admission.pools.iter().flat_map(Pool::heavy);
-        let callers = heavy().take(1).flat_map(|_| self.host.nodes.last_requests());
-        let light = callers
-            .filter(move |&(_, at, volume)| now - at < IN_USE && heavy().all(|it| it != volume));
+        let Admission { pools, users, .. } = &self.host.admission;
+        let crowds_core = users.is_crowded(now) && !pools.iter().any(Pool::may_time_out);
+        let at_disk = || pools.iter().flat_map(Pool::heavy);
+        let is_heavy = move |volume| {
+            at_disk().any(|it| it == volume) || crowds_core && users.crowds(now, volume)
+        };
+        let has_heavy = crowds_core || at_disk().next().is_some();
+        let callers = has_heavy.then(|| self.host.nodes.last_requests()).into_iter().flatten();
+        let light = callers.filter(move |&(_, at, volume)| now - at < IN_USE && !is_heavy(volume));
         light.map(|(conn, ..)| conn)
     }
 }
@@ -222,22 +237,21 @@ impl Shards {
                 }
             }
         }
-        let (now, host) = (cx.now, &mut *cx.host);
+        let (is_saturated, now, host) = (cx.is_saturated(), cx.now, &mut *cx.host);
         host.admission.ordered = host.counters.writes + writes.len() as u64 + others;
-        let stored = host.admission.stored;
+        host.admission.users.tick(now, is_saturated);
+        let (stored, disk_is_loaded) = (host.admission.stored, host.disk_is_loaded());
         let kinds = [(reads, Vec::new(), &host.activity.flash), (writes, parked, &stored)];
         for (direction, (open, parked, waits)) in Direction::ALL.into_iter().zip(kinds) {
-            let Admission { pools, last_asked, overdue_until, .. } = &mut host.admission;
-            let has_other_user = |volumes: &[VolumeId]| {
-                let is_other = |slot| volumes.iter().all(|&it| slot_of(it) != slot);
-                let is_used = |at: Time| at > Time::ZERO && now - at < IN_USE;
-                last_asked.iter().enumerate().any(|(slot, &at)| is_used(at) && is_other(slot))
-            };
+            let Admission { pools, users, overdue_until, wall, .. } = &mut host.admission;
+            let has_other_user = |volumes: &[VolumeId]| users.has_other(now, volumes);
             let loads = host.siblings.fresh().map(|it| it.loads[direction as usize]);
             let census = Census {
                 open: &open,
                 parked: &parked,
                 waits,
+                wall: *wall,
+                disk_is_loaded: disk_is_loaded[direction as usize],
                 is_overdue: now < *overdue_until,
                 siblings: loads.fold(LaneLoad::default(), LaneLoad::and),
             };

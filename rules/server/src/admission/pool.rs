@@ -31,6 +31,8 @@ pub(super) struct Census<'a> {
     pub waits: &'a Waits,
     pub siblings: LaneLoad,
     pub is_overdue: bool,
+    pub wall: Time,
+    pub disk_is_loaded: bool,
 }
 
 #[derive(Default)]
@@ -134,6 +136,10 @@ impl Pool {
         self.budget.is_rationed()
     }
 
+    pub fn may_time_out(&self) -> bool {
+        self.budget.may_time_out()
+    }
+
     pub fn heavy(&self) -> impl Iterator<Item = VolumeId> {
         self.heavy.keys().copied()
     }
@@ -174,7 +180,7 @@ impl Pool {
     pub fn tick(
         &mut self,
         now: Time,
-        Census { open, parked, waits, siblings, is_overdue }: Census<'_>,
+        Census { open, parked, waits, siblings, is_overdue, wall, disk_is_loaded }: Census<'_>,
         has_other_user: impl Fn(&[VolumeId]) -> bool,
     ) {
         let is_calm = self.flows.is_empty() && open.len() as f64 <= LIGHT;
@@ -192,6 +198,8 @@ impl Pool {
             has_light_volume: now < self.shared_until,
             siblings,
             is_overdue,
+            wall,
+            disk_is_loaded,
         };
         self.budget.observe(now, waits, open.len(), &pressure);
         self.budget.revise(now, &pressure);

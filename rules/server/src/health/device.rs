@@ -101,6 +101,12 @@ impl Device {
         self.tiers.iter().any(Tier::nears_saturation)
     }
 
+    /// Whether its reads queue for no other reason than their number, and whether its writes do.
+    pub fn is_loaded(&self) -> [bool; 2] {
+        let [flash, disk] = self.tiers.each_ref().map(|it| [&it.reads, &it.blocks]);
+        [0, 1].map(|at| flash[at].is_loaded() || disk[at].is_loaded())
+    }
+
     pub fn wait(&self) -> Duration {
         self.wait
     }

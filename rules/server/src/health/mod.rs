@@ -71,6 +71,11 @@ impl Health {
 }
 
 impl Host {
+    /// See [`Device::is_loaded`].
+    pub fn disk_is_loaded(&self) -> [bool; 2] {
+        self.health.device.is_loaded()
+    }
+
     pub fn note_no_way(&mut self, now: Time, node: NodeId, peer: ServerLane) {
         if self.partners.links.contains_key(&peer) {
             self.health.missed.insert((peer, node), now);

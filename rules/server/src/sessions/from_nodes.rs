@@ -195,7 +195,7 @@ impl Shards {
         let caller = Caller { sender, id: request.id, addr: request.addr, arrived: cx.now };
         cx.tell_of_deletions(sender.conn, request.volumes_revision);
         cx.host.activity.note_request(request.addr);
-        cx.host.admission.note_request(cx.now, request.addr.volume());
+        cx.host.admission.note_request(request.addr.volume());
         if let Action::Borrow { ticket, is_check } = request.action {
             return cx.lend_for_sibling(caller, ticket, is_check);
         }

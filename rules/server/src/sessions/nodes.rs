@@ -509,10 +509,15 @@ impl Cx<'_> {
         self.host.nodes.connections.keys().for_each(|&conn| self.net.to_node(conn, message));
     }
 
+    /// Whether the lane has lately had no idle moment.
+    pub fn is_saturated(&self) -> bool {
+        self.now - self.net.last_idle() >= SATURATED_AFTER
+    }
+
     /// Nodes would take slow hits for a narrow link, and have their evictions reloaded from flash.
     /// A tick comes sooner than they decide that.
     pub fn tell_of_saturation(&mut self) {
-        if self.now - self.net.last_idle() < SATURATED_AFTER {
+        if !self.is_saturated() {
             return;
         }
         for (&conn, it) in &mut self.host.nodes.connections {

@@ -83,6 +83,11 @@ impl Throughput {
         self.queue.utilization() > 0.7
     }
 
+    /// Whether work queues though the device is about as quick as ever.
+    pub fn is_loaded(&self) -> bool {
+        self.has_queue() && f64::from(self.rate()) >= self.baseline / 2.0
+    }
+
     fn has_queue(&self) -> bool {
         self.queue.utilization() > 0.25
     }
