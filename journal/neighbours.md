@@ -14,7 +14,7 @@ Beside a heavy volume, a light one's p99 should stay within 3 times its own, for
 | [Reads go first](reads-first.md), so each step of a write was put off for up to 2 ms, and its note for 5. Beside a bulk load the light volume's own reads did that. | Nothing is put off while a link is light. |
 | The mirror took the write, and the primary its answer, only in the next round. | Partners' links are light too, while any node's is. |
 
-`tests/cases/load/beside_a_neighbour.py` ran on an idle EPYC, with `quick` builds on tmpfs. Each cell is p99 beside over p99 alone, in three runs. Each column adds to the one before, and all but the first held the queue to 3.25 times the unloaded wait. Commit TRIAL has switches for most of this.
+`tests/cases/load/beside_a_neighbour.py` ran on an idle EPYC, with `quick` builds on tmpfs. Each cell is p99 beside over p99 alone, in three runs. Each column adds to the one before, and all but the first held the queue to 3.25 times the unloaded wait. Commit 011fe187 has switches for most of this.
 
 | | before | credit, and who is heavy | nothing put off | light partners |
 |---|---|---|---|---|

@@ -14,3 +14,4 @@ A second look, also on paper, found no simpler way.
 |---|---|
 | End the shrink once both present servers have its discards, which they keep for good | If both disks are then lost, the former holder brings the old blocks back. |
 | Merge nothing from a former holder, or nothing past the least size | After such a loss, blocks that it alone has would read as zeros. |
+| Have the former holder discard what it has past the end, when the sweep asks it | This is the likeliest way. But it needs a new question, and a write outside any log. A snapshot from before the shrink reads those very blocks there, so after a loss it would have zeros unless the former holder preserved them first. |
