@@ -203,3 +203,38 @@ What the credentials of one name can take:
 | a server's status | 256 bytes for each node's label, and less in a crowd |
 | the kernel's memory, in unread replies | 256 KiB for each connection |
 | time | 10 s to finish a frame. A connection that reads nothing is closed after 30 s, or 10 s at a coordinator. |
+
+## Watchers and operators
+
+`status` needed a credential that could read every block. A new field on an administrator's claims would have been the least code, but postcard ignores bytes
+after what it expects, so 0.5.0 would have taken a watcher for an administrator. They are new variants of `Holder` instead, which it cannot parse. With a real
+0.5.0, its command line said that the file names no holder, and its servers and coordinators hung up, for both roles and for `status`, `volume create` and `read`.
+
+We went through what shows a block by a detour. These are an administrator's:
+
+| what | why |
+|---|---|
+| `audit`, and the list of copies that `recover` sets aside | They carry each block's CRC, which confirms a guess at a page. |
+| Turning compression on | The time to expand a block depends on its contents. |
+| A clone | Its name may be one that some node's credential lists. |
+| A shrink, a detach, a rollback, an import | The tool is a database node, and a node may read what it may write. |
+| Revoking | Servers believe only an administrator's or a coordinator's signature on one. |
+
+An operator may give a server a new address, which shows nothing: whoever answers there needs that server's key.
+
+## Changing the authority
+
+| option | verdict |
+|---|---|
+| A file of trusted authorities beside each credential | Not built. 0.5.0 would not read it, and a database's credential is often one mounted file. |
+| The old authority signs the new one, so that two steps do | Not built. Processes send only their own certificate, and so do their signed statements. |
+| Three steps, each of which rewrites the credentials' files | Chosen. A file could always hold several authorities, and is read again when it changes. A cluster of 0.5.0 went through all three, and took a write after each. |
+
+Dropping an authority from the file was not enough. A thief with the old key can sign a serial that no list has, and an open connection was checked only against
+revoked serials. So a handshake now notes which authority vouched, and the periodic check ends connections of a retired one. We ask which key verifies the
+certificate, as its key identifier is the forger's to choose. A process that has only ever trusted one authority skips that second verification.
+
+## Expiry
+
+Only the authority's host knows what was issued, and most of that is not in use. Every process has a link to the coordinators, so they list the credentials on their
+links that end. One that has ended cannot finish a handshake, and would vanish from the list just when it matters. So it stays for a day, or until its holder is back on that host.

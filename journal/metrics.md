@@ -41,3 +41,11 @@ Counts are not secrets, but a payments company's request rate is its business, a
 | A token whose digest is in the cluster file | Chosen. Hosts have that file already, Prometheus needs one line, and a file without the key works as before. |
 
 The price is that the token crosses the network in the clear, and that replacing it takes a rolling restart.
+
+## Each volume's name and waits
+
+The label `volume` was an id, and users' queries have it, so `name` stands beside it. Three histograms for each volume could add 300 bytes to a status, of which
+`status` fetches one from every server. So they have a paged query that only the server's own metrics ask.
+
+A RAM hit has no wait of its own: a round's hits share one. To split that by volume, each hit would have to note its volume until the round ends, for figures that
+differ only by which rounds a volume fell in. So there is no `ram` tier by volume, and the histograms lie in a table that a hit does not touch. A miss and a write pay two lookups.

@@ -80,8 +80,8 @@ enum Command {
     Read(block::Target),
     /// Write one block of 8192 bytes from standard input
     Write(block::WriteFlags),
-    /// Serve a volume over NBD, as a database node, until SIGINT or SIGTERM
-    Nbd(onecopy_nbd::Options),
+    /// Serve a volume over NBD until SIGINT or SIGTERM, or map it as a block device
+    Nbd(nbd::Arguments),
     /// Show the cluster's health, and what to do about it
     Status(status::Options),
     /// Watch hits, waits, evictions, hot blocks and resyncs, live
@@ -177,7 +177,7 @@ fn run(command: Command, global: &Global) -> Result<()> {
         Command::Credential(command) => credential::run(command, global),
         Command::Read(target) => block::read(target, global),
         Command::Write(flags) => block::write(flags, global),
-        Command::Nbd(options) => nbd::run(&options, global),
+        Command::Nbd(arguments) => nbd::run(arguments, global),
         Command::Status(options) => status::run(options, global),
         Command::Top => top::run(global),
         Command::Where(target) => copies::locate(target, global),

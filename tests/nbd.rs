@@ -289,6 +289,15 @@ fn the_socket_is_private_and_only_a_dead_one_is_replaced() {
 }
 
 #[test]
+fn map_takes_no_path_for_a_volume_and_a_volume_may_be_called_map() {
+    let (cluster, gateway) = start();
+    cluster.onecopy("nbd map ../disk").fails("is no name of a volume");
+    cluster.onecopy("volume create map --size 1MiB").ok();
+    let serve = cluster.onecopy("nbd --socket").arg(&gateway.socket).arg("map");
+    serve.fails("a running process listens");
+}
+
+#[test]
 fn block_status_calls_nothing_a_hole_that_another_gateway_has_written() {
     let (cluster, gateway) = start();
     let other = Gateway::start(&cluster, "disk");

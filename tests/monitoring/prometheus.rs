@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::process::{Command, Stdio};
 
-use onecopy_client::Placement;
-use onecopy_cluster::Address;
+use onecopy_client::{Client, Options, Placement};
+use onecopy_cluster::{Address, ClusterFile};
 use onecopy_launch::{Port, Process, Role, spawn_tied};
 use serde_json::{Value, json};
 
@@ -96,6 +96,14 @@ fn every_panel_has_figures_and_alerts_follow_faults() {
         eventually(series, || prometheus.has_a_number_for(series));
     }
     eventually("no alert is up", || prometheus.alerts().is_empty());
+
+    let issued = cluster.onecopy("credential issue node app --volumes db --valid-for 1d").json();
+    let credential = Some(issued["file"].as_str().unwrap().into());
+    let file = ClusterFile { credential, ..cluster.file().clone() };
+    let expiring = Client::connect(&file, Options::default()).unwrap();
+    prometheus.expect("CredentialExpiring");
+    assert!(prometheus.has_a_number_for("onecopy_credential_expiry_timestamp_seconds > time()"));
+    drop(expiring);
 
     cluster.kill(server(0));
     ["ProcessDown", "Unprotected"].into_iter().for_each(|alert| prometheus.expect(alert));

@@ -19,8 +19,9 @@ use crate::handshake::{self, Export};
 use crate::inbound::Inbound;
 use crate::job::Order;
 use crate::jobs::Jobs;
+use crate::kernel::pair::Pair;
 use crate::line::{Member, Place};
-use crate::message::{Command, Errno};
+use crate::message::{Command, Errno, Extensions};
 use crate::outbound::{Body, MAX_REQUESTS, Outbound};
 use crate::runs::Runs;
 use crate::tenancy::{Parting, Tenancy};
@@ -71,6 +72,17 @@ pub fn serve(stream: UnixStream, gateway: &Gateway) {
     }
 }
 
+/// Serves one of the kernel's connections, which have no handshake. Says whether it ended in `DISC`.
+pub fn serve_kernel(stream: UnixStream, size: u64, gateway: &Gateway) -> io::Result<bool> {
+    let place = gateway.line.as_ref().map(|it| it.join(&stream)).transpose()?;
+    let mut connection = Connection::new((stream, place), size, Extensions::default(), gateway)?;
+    connection.outbound.skip(Pair::SENT_AHEAD);
+    match connection.run(gateway) {
+        Err(error) if !is_hang_up(&error) => Err(error),
+        _ => Ok(connection.has_said_disc),
+    }
+}
+
 impl Connection {
     /// `None` if the client wants no export.
     fn open(stream: UnixStream, gateway: &Gateway) -> io::Result<Option<Self>> {
@@ -84,15 +96,24 @@ impl Connection {
         let export = Export { name: volume.name(), size, read_only: volume.is_read_only() };
         let place = gateway.line.as_ref().map(|it| it.join(&stream)).transpose()?;
         let Some(agreed) = handshake::negotiate(&stream, &export)? else { return Ok(None) };
+        Self::new((stream, place), size, agreed, gateway).map(Some)
+    }
+
+    fn new(
+        (stream, place): (UnixStream, Option<Place>),
+        size: u64,
+        agreed: Extensions,
+        gateway: &Gateway,
+    ) -> io::Result<Self> {
         stream.set_nonblocking(true)?;
         set_socket_send_buffer_size(&stream, SEND_BUFFER)?;
-        Ok(Some(Self {
+        Ok(Self {
             runs: Runs::new(gateway.cache_bytes),
             jobs: Jobs::new(gateway, tie(&place, &stream))?,
             workers: None,
             stream,
             size,
-            is_read_only: export.read_only,
+            is_read_only: gateway.volume.is_read_only(),
             has_status: agreed.block_status,
             inbound: Inbound::default(),
             outbound: Outbound::new(agreed),
@@ -102,7 +123,7 @@ impl Connection {
             has_hung_up: false,
             place,
             ahead: None,
-        }))
+        })
     }
 
     fn run_as_guest(&mut self, gateway: &Gateway, tenancy: &Tenancy) -> io::Result<()> {

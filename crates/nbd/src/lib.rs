@@ -10,6 +10,7 @@ mod handshake;
 mod inbound;
 mod job;
 mod jobs;
+pub mod kernel;
 mod line;
 mod listener;
 mod listings;
@@ -32,7 +33,7 @@ pub mod parsers {
 use std::fs::File;
 use std::io;
 use std::os::unix::net::UnixListener;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
@@ -54,6 +55,8 @@ const MAX_CONNECTIONS: usize = 64;
 /// How long to rest when the system has no descriptor or thread for a connection.
 const REST: Duration = Duration::from_millis(100);
 
+const DEFAULT_CACHE: &str = "256MiB";
+
 /// The options of `onecopy nbd`.
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -63,7 +66,7 @@ pub struct Options {
     #[arg(long, value_name = "PATH")]
     pub socket: PathBuf,
     /// The size of this node's buffer cache
-    #[arg(long, value_name = "SIZE", default_value = "256MiB", value_parser = parse_size)]
+    #[arg(long, value_name = "SIZE", default_value = DEFAULT_CACHE, value_parser = parse_size)]
     pub cache: u64,
     /// Attach the volume, so that no other gateway or node can use it meanwhile
     // Keeps a second host off a disk. Off, as gateways may share a volume. Give it for a file system
@@ -105,6 +108,8 @@ pub enum Error {
     OutdatedClient { client: String, volume: String },
     #[error("cannot use {path}, which keeps an outdated host off the volume: {cause}")]
     Note { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Kernel(#[from] kernel::Error),
     #[error("cannot start a thread: {0}")]
     Thread(io::Error),
     #[error("cannot watch for signals: {0}")]
@@ -125,6 +130,8 @@ struct Gateway {
     listings: Listings,
     cache_bytes: u64,
     timeout: Option<Duration>,
+    /// How long a stop waits for writes.
+    patience: Duration,
     /// How long a connection polls after any work.
     spin: Duration,
     /// How many threads carry out one connection's long requests.
@@ -135,48 +142,77 @@ struct Gateway {
     is_stopping: AtomicBool,
 }
 
+/// The gateway's node, with its volume open.
+struct Node {
+    volume: Volume,
+    /// With the servers that the map has.
+    file: ClusterFile,
+    settings: onecopy_client::Options,
+}
+
+impl Node {
+    fn connect(
+        file: &ClusterFile,
+        name: &str,
+        cache: u64,
+        timeout: Option<Duration>,
+    ) -> Result<Self, Error> {
+        let label = format!("nbd {name}, pid {}", std::process::id());
+        let timeout = timeout.unwrap_or(Duration::MAX);
+        let settings = onecopy_client::Options { cache, label, timeout, ..Default::default() };
+        let volume = Client::connect(file, settings.clone())?.volume(name)?;
+        // The listings follow a server only from an address that they know the map to have had.
+        let mut file = file.clone();
+        file.learn_servers(&Control::new(&file).map()?.servers);
+        Ok(Self { volume, file, settings })
+    }
+
+    /// It attaches the volume if it is given the place for its [note](note::Note).
+    fn into_gateway(self, note_beside: Option<&Path>) -> Result<Arc<Gateway>, Error> {
+        let Self { volume, file, settings } = self;
+        let listings = Listings::start(file.clone(), volume.clone()).map_err(Error::Thread)?;
+        let line = note_beside.map(|_| Line::new()).transpose().map_err(Error::HangUps)?;
+        let attach = |path| Tenancy::begin((&file, &volume), path, settings.connect_timeout);
+        Ok(Arc::new(Gateway {
+            listings,
+            tenancy: note_beside.map(attach).transpose()?,
+            volume,
+            cache_bytes: settings.cache,
+            timeout: Some(settings.timeout).filter(|&it| it != Duration::MAX),
+            patience: settings.connect_timeout,
+            spin: file.poll,
+            workers: Workers::count(),
+            line,
+            is_stopping: AtomicBool::new(false),
+        }))
+    }
+}
+
+impl Gateway {
+    /// Finishes the writes of clients that have gone, and then answers nothing more.
+    fn stop(&self) {
+        if let Some(line) = &self.line {
+            line.drain(self.patience);
+        }
+        self.is_stopping.store(true, SeqCst);
+        self.volume.client().close();
+    }
+}
+
 /// Serves until SIGINT or SIGTERM. `on_ready` is called once clients can connect.
 pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Result<(), Error> {
-    let label = format!("nbd {}, pid {}", options.volume, std::process::id());
-    let timeout = options.timeout.unwrap_or(Duration::MAX);
-    let settings =
-        onecopy_client::Options { cache: options.cache, label, timeout, ..Default::default() };
-    let patience = settings.connect_timeout;
-    let client = Client::connect(file, settings)?;
-    let volume = client.volume(&options.volume)?;
-    let map = Control::new(file).map()?;
+    let mut node = Node::connect(file, &options.volume, options.cache, options.timeout)?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).map_err(Error::Signals)?;
     let (listener, socket_file) = listener::listen(&options.socket)?;
     let start = |path| File::create_new(path).and_then(Recording::new).map_err(Error::Record);
     let recording = options.record.as_ref().map(start).transpose()?;
-    let volume = recording.as_ref().map(|it| volume.recorded(it)).unwrap_or(volume);
-    // The listings follow a server only from an address that they know the map to have had.
-    let mut file = file.clone();
-    file.learn_servers(&map.servers);
-    let listings = Listings::start(file.clone(), volume.clone()).map_err(Error::Thread)?;
-    let line = options.exclusive.then(Line::new).transpose().map_err(Error::HangUps)?;
-    let attach = || Tenancy::begin((&file, &volume), &options.socket, patience);
-    let tenancy = options.exclusive.then(attach).transpose()?;
-    let gateway = Arc::new(Gateway {
-        listings,
-        volume,
-        cache_bytes: options.cache,
-        timeout: options.timeout,
-        spin: file.poll,
-        workers: Workers::count(),
-        tenancy,
-        line,
-        is_stopping: AtomicBool::new(false),
-    });
+    node.volume = recording.as_ref().map(|it| node.volume.recorded(it)).unwrap_or(node.volume);
+    let gateway = node.into_gateway(options.exclusive.then_some(&options.socket))?;
     let shared = Arc::clone(&gateway);
     thread::spawn(move || accept(&listener, &shared));
     on_ready();
     signals.forever().next();
-    if let Some(line) = &gateway.line {
-        line.drain(patience);
-    }
-    gateway.is_stopping.store(true, SeqCst);
-    client.close();
+    gateway.stop();
     let released = gateway.tenancy.as_ref().map_or(Ok(()), Tenancy::end);
     // Until now it kept the next gateway from the note.
     drop(socket_file);

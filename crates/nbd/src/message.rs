@@ -13,7 +13,7 @@ pub const REQUEST_HEADER: usize = 28;
 pub const ALLOCATION_ID: u32 = 1;
 
 const REQUEST_MAGIC: u32 = 0x2560_9513;
-const SIMPLE_MAGIC: u32 = 0x6744_6698;
+pub const SIMPLE_MAGIC: u32 = 0x6744_6698;
 const CHUNK_MAGIC: u32 = 0x668e_33ef;
 const FUA: u16 = 1;
 const NO_HOLE: u16 = 1 << 1;

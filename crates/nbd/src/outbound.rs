@@ -62,6 +62,11 @@ impl Outbound {
         Self { agreed, ..Self::default() }
     }
 
+    /// So many bytes of the first reply have been sent already.
+    pub fn skip(&mut self, bytes: usize) {
+        self.sent += bytes;
+    }
+
     /// Sets room aside for a request, if there is any.
     pub fn admit(&mut self, request: &Header, must_fit: bool) -> bool {
         let memory = self.memory + request.memory();
