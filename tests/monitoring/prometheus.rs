@@ -90,9 +90,13 @@ fn every_panel_has_figures_and_alerts_follow_faults() {
     }
 
     // A rule that names a series that does not exist would stay quiet for ever.
+    let source = TestCluster::start(2);
+    source.onecopy("volume create copied --size 1MiB").ok();
+    let replicate = source.onecopy("volume replicate copied --every 1h --to");
+    let _rounds = Process(replicate.arg(cluster.file_path()).spawn());
     let rules = fs::read_to_string(RULES).unwrap();
     for (at, _) in rules.match_indices("onecopy_") {
-        let series = rules[at..].split([' ', '[', ')']).next().unwrap();
+        let series = rules[at..].split([' ', '[', ')', '\n']).next().unwrap();
         eventually(series, || prometheus.has_a_number_for(series));
     }
     eventually("no alert is up", || prometheus.alerts().is_empty());
