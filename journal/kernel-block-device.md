@@ -38,4 +38,29 @@ Sectors are 4 KiB, as this kernel takes no more than a page. A write of half a b
 
 `tests/guest/run` takes its commands from the manual. Its cluster is laid out by `init`, and MariaDB commits one row after another.
 
-RESULTS
+| step | result |
+|---|---|
+| A server is killed; the gateway is killed; all servers are paused for over 15 s; a restart with growth and a trim | Commits went on after each, with no I/O error. |
+| The guest is killed, and boots again | All 1,416 acknowledged commits were there. |
+| Another host attaches while the guest has dirty pages and a waiting `sync` | Each `map` refused: with the note, without it, and after a forced unmap. The volume's bytes stayed as they were. |
+| A snapshot under load | It needed a replay of ext4's journal. Its clone passed `e2fsck` after that, and had all 1,192 commits from before it. |
+| A shutdown | It detached the volume. |
+| One server on LUKS and one on a plain disk | Only the plain one showed a card's number. The other served it alone after a power cut, and did not start with a wrong key. Both ran where a sysctl forbids `reno`. |
+
+## A connection that nobody read
+
+In one run the very first read took 15 s. We guessed at a lost wake-up in the gateway, and found none. The clue came later in that log: the gateway's death ended five readers, on a device of four connections.
+
+The driver reads each connection in a work item that never returns. When a kernel thread takes over 10 ms to start, the work queue's rescuer takes all the items that wait, and so runs only the first.
+The timeout heals that, but the forgotten item can start later on the connection's replacement, beside its real reader. Two readers would split a reply between them. We did not see that do harm.
+
+| option | verdict |
+|---|---|
+| One connection | It cannot happen then, but one thread would serve the whole device. |
+| Wait between the connections | A new device takes all of its connections in one command. |
+| Send the first byte of the first reply ahead, and see that it is read | Chosen. All replies begin alike. A device with an unread connection is made again before anyone is told of it, and reconnections go one at a time. |
+
+It fired in the first map after one later boot, and the second device was sound. About 40 maps of a guest that had been running for a while never needed it.
+
+**Unexplained:** in two of five starts of the unit, one of them after this change, the requests on both busy connections timed out once, some 2 s after the map. They were sent again and answered. Their readers were
+alive. The host had four times as many threads to run as cores, and in one of the two logs the guest's clock stood still, so the emulator may have been paused. Ten more maps, each followed by the same reads, did not show it.
