@@ -66,6 +66,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [A node's side of a miss](a-nodes-side-of-a-miss.md)
 - [What a node's core is spent on](node-cpu.md)
 - [What is left of a node's time at the peak](the-nodes-profile-at-the-peak.md)
+- [The whole machine at the peak](the-whole-machine-at-the-peak.md)
 - [Lanes in a node](node-lanes.md)
 - [Who does a node's I/O](caller-driven-io.md)
 - [Lanes in a server's rules](server-lanes.md)
@@ -97,6 +98,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Notes and witness flushes in flight](notes-in-flight.md)
 - [Heads of 4 KiB](short-heads.md)
 - [A write's hops](a-writes-hops.md)
+- [A coordinator polls for notes](a-coordinator-polls.md)
 - [Hot rows](hot-rows.md)
 - [One line for a hot block](one-line-for-a-hot-block.md)
 - [A node's writes kept passing its update](writes-that-pass-an-update.md)
@@ -112,12 +114,14 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [What the tools say of damage](reporting-damage.md)
 - [Merging two damaged disks](merging-disks.md)
 - [Stray stores, and the commands that give up data](stray-disks.md)
+- [Four leads on listings, sizes, deletions and surveys](leads-on-listings-and-sizes.md)
 - [Reading writes back](reading-writes-back.md)
 
 ## Health and load
 
 - [One health model](one-health-model.md)
 - [Admission control](admission-control.md)
+- [Where a light volume waited](neighbours.md)
 - [A link's rate](a-links-rate.md)
 - [A relay for a node that is cut from a server](relay.md)
 - [Writes do not wait for a server that is only catching up](catching-up-holds-no-write.md)
@@ -140,6 +144,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [A resync under load](resync-under-load.md)
 - [A write that overtakes a resync's copy](writes-that-overtake-a-resync.md)
 - [Pauses at full size](pauses-at-full-size.md)
+- [0.6.0 on separate machines](machines-of-0.6.0.md)
 - [0.4.0 on separate machines](machines-of-0.4.0.md)
 - [0.1.0 and 0.2.0 on separate machines](machines-of-0.2.0.md)
 - [One bound on a server's memory](one-bound-on-memory.md)
@@ -150,8 +155,12 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Upgrades without a stop](upgrades-without-a-stop.md)
 - [An export of one moment, and an import that is whole or closed](export-and-import.md)
 - [A snapshot keeps each old block by an ordinary write](snapshots.md)
+- [An increment is the versions above a cut](increments.md)
+- [A rollback and a replica write forward, into a closed volume](rollback-and-replicas.md)
+- [A clone lies with its root, and a flatten changes no version](thin-clones.md)
 - [Metrics without touching the data path](metrics.md)
 - [Authentication](authentication.md)
+- [Who did what](access-log.md)
 - [What one credential can make a process hold](caller-budgets.md)
 - [Following the upgrade steps to 0.4.0](upgrading-to-0.4.0.md)
 
@@ -166,6 +175,9 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Files that are lost under a running PostgreSQL](postgresql-lost-files.md)
 - [PostgreSQL's waits for the volume can end](postgresql-waits.md)
 - [PostgreSQL without full-page writes](postgresql-without-full-pages.md)
+- [PostgreSQL: what a slot only keeps](postgresql-what-is-only-kept.md)
+- [PostgreSQL: cells for small forks](postgresql-cells.md)
+- [PostgreSQL's own suites in CI](postgresql-suites.md)
 - [SQLite across nodes](sqlite.md)
 - [SQLite as a plain VFS](sqlite-plain-vfs.md)
 - [The interfaces, and fewer writes for an SQLite commit](fewer-writes-for-a-commit.md)
@@ -174,6 +186,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [NBD for disks and file systems](nbd-for-disks.md)
 - [Long reads through the NBD gateway](nbd-long-runs.md)
 - [Several threads for one NBD connection](nbd-workers.md)
+- [A kernel block device](kernel-block-device.md)
 - [SQLite's writers take turns](sqlite-writers-take-turns.md)
 
 ## Measuring

@@ -33,9 +33,6 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 1087 | The coordinators ran on a backup by mistake, and a server took its map. With their latest directories back, [every shard waits](1087-a-server-that-took-the-backup.md) for that server. | [Declare it lost](../../docs/coordinators.md#epochs), and start it empty. |
 | 886 | SQLite has no unwind tables, or is static and older than 3.39. `sqlite3_serialize` inside a transaction [never returns](886-sqlite-serialize-never-returned.md) if a block is lost, or its snapshot has been overwritten. | Use the backup API. |
 | 1117 | A PostgreSQL instance goes back to 0.4.0, whose first start is killed. This release then [takes its volume for damaged](1117-after-half-a-start-of-0.4.0.md). | Start it with 0.4.0 once more. |
-| 1093 | PostgreSQL's volume loses WAL inside a record that a crash has torn. Or it loses a timeline's last WAL, and the block before that has no whole record or is no later than the last checkpoint's, as after a segment switch. The instance [does not start](1093-a-gap-that-local-wal-could-fill.md), even with a whole `pg_wal` copied in. | Restore a backup, and recover it with that WAL. |
-| 1120 | PostgreSQL's host is lost, and so are both copies of a block in a long record that runs from before the oldest kept WAL into the checkpoint's segment. The instance [does not start](1120-a-gap-in-a-long-record.md). | Restore a backup. |
-| 1103 | Both copies of a block in a PostgreSQL primary's current segment are lost, and its `pg_wal` cannot replace it, as after a `rebuild`. A standby that reconnects [is refused](1103-a-standby-is-refused-at-a-gap.md). | Make the standby again. |
 | 309 | A discarded block costs each copy about 30 to 45 bytes of memory until its volume is deleted, or from 3 bytes if its neighbours went with it, as [forgetting it is unsafe](309-discarded-blocks-cost-memory.md). | Allow for every block that was ever written. |
 | 893 | A disk with no byte free serves only reads, and its server cannot restart, on btrfs, or on XFS if it filled before the server noticed a `cp` of its store. | Free some space. |
 | 1046 | A shard has moved, and has a damaged block or a suspect disk. Its former server then keeps its copy, and [no volume that is shrunk can grow again](1046-a-kept-copy-holds-shrinks-up.md). | Write or cut off what `lost-blocks` lists, or replace that disk. |
@@ -51,7 +48,7 @@ No answer is wrong.
 | 412 | The coordinators' majority needs a slow link, as one is down or all are far apart. A failover then takes [over 5 s](412-a-leader-on-a-slow-link.md): with their leader lost too, 6.5 s at a round trip of 400 ms, and 12 s at 800 ms. It takes longer if their connections must be dialled again. From about a second on, that link makes no majority, and nothing is served. | Mend the link, or run five coordinators of which four are near each other. |
 | 1112 | The host of a server and of the leading coordinator gets a round trip of about 0.9 s. Calls [wait up to 7 s](1112-the-leaders-host-becomes-distant.md) before its shards fail over. | Stop that server until its link is mended. |
 | 420 | A link is too narrow for the load, and no node can [show another server's to be twice as wide](../a-links-rate.md): all are narrow, or the nodes are far away, short of CPU, or on the slow one of only two servers. Calls queue and may time out. A queue of over a second costs a server its shards, even if all have one. | On `calls-queue` in `status`, lower the load or drain that server. |
-| 1079 | All disks' syncs, or all links between mirrors, turn slow at once under many writers. [Credit falls and grows again](1079-credit-collapses-on-slow-syncs.md#left), so with syncs of 600 ms, writes can take 9 s or more meanwhile. | Keep the default `timeout`, or a longer one. |
+| 1079 | All disks' syncs, or all links between mirrors, turn slow at once under hundreds of writers. [Credit is halved](1079-credit-collapses-on-slow-syncs.md#left) until that shows no queue, so with syncs of 600 ms, writes can take 6 s or more meanwhile. | Keep the default `timeout`, or a longer one. |
 | 468 | A server loses 25 to 40% of its packets. Enough heartbeats may pass that it [keeps its shards for a while](468-a-lossy-link.md), and calls now and then wait about 5 s. | Stop that server until its link is mended. |
 | 473 | A server's lane gets no CPU at all for 750 ms. It [counts as hung](473-a-starved-lane-loses-its-lead.md), so its shards fail over and are resynced. | Run no other heavy work on a server's cores. |
 | 310 | All servers restart at once under 500 nodes or more, or hundreds of busy nodes start at once, with almost no CPU to spare. The nodes [reconnect so slowly](../a-crowd-of-nodes.md#left) that calls time out. | Restart one failure domain at a time. Give the servers more cores, or pause some nodes until it is over. |
@@ -60,7 +57,7 @@ No answer is wrong.
 
 | number | what happens, and when | how to avoid it |
 |---|---|---|
-| 721 | A bulk load or a deep scan uses up a server's cores. Another volume's p99 of writes then grows [three to seven times](721-light-links-first.md), and that of its reads two to five times. | Give the servers more cores, or keep fewer of the load's calls in flight. |
+| 721 | A bulk load uses up a server's cores, or a flood of writes its disks. Another volume's writes then take [about four times as long](../neighbours.md), and beside such a flood their slowest take ten times or more. | Give the servers more cores, or keep fewer of the load's calls in flight. |
 | 347 | A fork takes over 250 ms, and lands just as another thread opens a connection. Or a program's first connect comes during a fork. [The child keeps those open](347-sqlite-hung-a-fork.md), so if the parent dies, the servers take it for frozen and wait out its lease. | Keep fork handlers short and connect before forking, or have the child `exec`. |
 | 348 | A debugger stops one thread of a server just while that holds a lock of the store, or sends to a coordinator. [The other lanes stop too](348-a-lane-stopped-under-a-lock.md). If the partner is dead, calls wait until the thread runs. So do new connections, if it stops the main thread. | Stop no single thread of a server that has last copies. |
 | 932 | If an SQLite program sets `SQLITE_LIMIT_ATTACHED` to 0 inside a transaction, [the old limit returns](932-nine-small-defects.md) at its end. `PRAGMA "main".page_count`, in that very spelling, copies the database. | Set limits outside transactions, and leave the quotes out. |
@@ -73,5 +70,5 @@ No answer is wrong.
 
 - **Hundreds of servers can overrun the coordinators' network.** If it cannot carry even their leases, every call waits. [Scale](../../docs/scale.md#what-a-large-clusters-coordinators-need) says what they need.
 - **Many shards on a server that is short of CPU** [once made calls wait 20 s](../promise-check-10.md#what-broke). Three repeats since the fix of 909 have not.
-- **Beside a flood of writes to slow disks,** a light volume's writes [took 0.7 s where they take 0.05 s](../the-last-fixes-of-0.5.0.md#promises).
+- **Servers whose hosts withhold a third or more of their CPU time** are [put out again and again](../machines-of-0.6.0.md#the-first-set), which leaves their shards with one copy.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
