@@ -16,7 +16,7 @@ const READS_PER_WRITE: f64 = 10.0;
 /// With the victim cache on, as many page accesses as make this many reads.
 const ACCESSES_PER_READ: f64 = 1.8;
 /// At each node.
-const FLAT_OUT_DEPTH: u32 = 128;
+pub const FLAT_OUT_DEPTH: u32 = 128;
 const MEAN_LIMIT_US: f64 = 100.0;
 /// They narrow a factor of two down to 4%.
 const BISECTIONS: usize = 4;
@@ -178,7 +178,7 @@ impl<'a> Site<'a> {
     }
 
     /// 60% of what the baseline does flat out, in one run.
-    fn sixty_percent(&self) -> Result<u32> {
+    pub fn sixty_percent(&self) -> Result<u32> {
         let options = &self.setting.options;
         let Some(rate) = options.rate else {
             let pace = format!("--depth {FLAT_OUT_DEPTH}");

@@ -97,6 +97,10 @@ enum Goal {
     Kill,
     /// The peak, calm and with a server frozen
     Freeze,
+    /// Both, at 60% of the baseline's flat-out rate
+    SickServer,
+    /// The peak's cluster flat out, while one server after another pauses for 150 ms
+    Pauses,
     /// One read at a time from a real disk and from tmpfs
     DiskRead,
     /// 60% of what the baseline sustains on a real disk, there and on tmpfs
@@ -219,6 +223,8 @@ fn contest(setting: &Setting) -> Result<Contest<'_>> {
         Goal::DiskLoad => larkspur::disk_load(setting),
         Goal::Kill => Ok(faults::lost_server(setting, Fault::Kill)),
         Goal::Freeze => Ok(faults::lost_server(setting, Fault::Freeze)),
+        Goal::SickServer => faults::sick_server(setting),
+        Goal::Pauses => Ok(faults::short_pauses(setting)),
         Goal::Loss => faults::lost_packets(setting),
     }
 }
