@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::{join, join_all};
+use onecopy_protocol::health::{LATE, PROMPT};
 use openraft::rt::WatchReceiver;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::consensus::{PEER_TIMEOUT, Raft};
 use crate::node::Node;
@@ -29,22 +31,53 @@ const OVERDUE: Duration = Duration::from_millis(250);
 /// If every link is slow, the lead must not go round all the time.
 const AFTER_SLOW_LINKS: Duration = Duration::from_secs(30);
 
-/// By voter, how long its last probes took, the latest first. One that failed took for ever.
+/// By voter.
 #[derive(Default)]
-pub struct RoundTrips(Mutex<BTreeMap<u32, [Duration; SLOW_PROBES]>>);
+pub struct RoundTrips(Mutex<BTreeMap<u32, Probes>>);
+
+#[derive(Default)]
+struct Probes {
+    /// How long the last took, the latest first. One that failed took for ever.
+    took: [Duration; SLOW_PROBES],
+    /// When the next left, while it is out.
+    open: Option<Instant>,
+}
+
+impl Probes {
+    fn open_for(&self) -> Duration {
+        self.open.map_or(Duration::ZERO, |sent| sent.elapsed())
+    }
+
+    /// After a pause at either end, the next answer comes at once.
+    fn is_distant(&self) -> bool {
+        self.took[0] > LATE && self.open_for() >= OVERDUE
+    }
+}
 
 impl RoundTrips {
+    fn note_sent(&self, voter: u32) {
+        self.0.lock().entry(voter).and_modify(|it| it.open = Some(Instant::now()));
+    }
+
     fn note(&self, voter: u32, took: Duration) {
         let mut by_voter = self.0.lock();
-        let last = by_voter.entry(voter).or_default();
-        last.rotate_right(1);
-        last[0] = took;
+        let probes = by_voter.entry(voter).or_default();
+        probes.took.rotate_right(1);
+        (probes.took[0], probes.open) = (took, None);
+    }
+
+    /// Whether too few for this many voters, itself included, are not distant.
+    fn is_far_from(&self, voters: usize) -> bool {
+        1 + self.0.lock().values().filter(|it| !it.is_distant()).count() < voters
     }
 
     /// How soon this many voters answer, itself included, each at its best of the last `probes`.
     pub fn to_reach(&self, voters: usize, probes: usize) -> Duration {
-        let best = |last: &[Duration; SLOW_PROBES]| last[..probes].iter().min().copied();
-        let mut times = Vec::from_iter(self.0.lock().values().filter_map(best));
+        self.nth_least(voters, |it| it.took[..probes].iter().min().copied())
+    }
+
+    fn nth_least(&self, voters: usize, time: impl Fn(&Probes) -> Option<Duration>) -> Duration {
+        let mut times = Vec::from_iter(self.0.lock().values().filter_map(time));
         times.push(Duration::ZERO);
         times.sort_unstable();
         times.get(voters - 1).copied().unwrap_or(Duration::MAX)
@@ -63,7 +96,10 @@ impl Fitness {
     pub fn of(node: &Node) -> Self {
         match node.raft() {
             Err(_) => Self::NoVoter,
-            Ok(_) => Self::Voter(node.round_trips.to_reach(node.majority, 1)),
+            Ok(_) => {
+                let at_least = |it: &Probes| Some(it.took[0].max(it.open_for()));
+                Self::Voter(node.round_trips.nth_least(node.majority, at_least))
+            }
         }
     }
 }
@@ -82,12 +118,35 @@ fn pause_before_resigning(own: Duration, heirs: Duration) -> Option<Duration> {
 pub async fn watch_links(node: &Node, raft: &Raft, links: Vec<(Peer, Arc<Spares>)>) -> Infallible {
     let voters = node.machine.ledger.borrow().voters.clone();
     let last_resignation = Mutex::new(None::<Instant>);
+    let resign = async |heir: u32, pause: Duration| {
+        if raft.metrics().borrow_watched().state.is_leader()
+            && last_resignation.lock().is_none_or(|last| last.elapsed() >= pause)
+        {
+            *last_resignation.lock() = Some(Instant::now());
+            tracing::warn!("its links to the others are slow, so coordinator {heir} is to lead");
+            let _ = raft.trigger().transfer_leader(heir).await;
+        }
+    };
     let probe = async |mut peer: Peer, spares: &Spares| {
-        let (id, mut was_voter) = (peer.entry.id, false);
+        let (id, mut was_voter, mut is_late_heir) = (peer.entry.id, false, false);
         loop {
-            sleep(SLOW_ROUND_TRIP).await;
+            if !is_late_heir {
+                sleep(SLOW_ROUND_TRIP).await;
+            }
             let began = Instant::now();
-            let answer = peer.ask(Request::Probe).await;
+            node.round_trips.note_sent(id);
+            let answer = {
+                let mut answer = pin!(peer.ask(Request::Probe));
+                loop {
+                    if !is_late_heir {
+                        break answer.await;
+                    } else if let Ok(answer) = timeout(PROMPT, &mut answer).await {
+                        break answer;
+                    } else if node.round_trips.is_far_from(node.majority) {
+                        resign(id, PEER_TIMEOUT).await;
+                    }
+                }
+            };
             match answer {
                 Ok(_) => spares.trust_for(SLOW_ROUND_TRIP + began.elapsed() + OVERDUE),
                 Err(_) => spares.discard(),
@@ -98,15 +157,15 @@ pub async fn watch_links(node: &Node, raft: &Raft, links: Vec<(Peer, Arc<Spares>
             node.round_trips.note(id, if is_voter { began.elapsed() } else { Duration::MAX });
             let own = node.round_trips.to_reach(node.majority, SLOW_PROBES);
             // A first answer includes the dial.
+            is_late_heir = false;
             if std::mem::replace(&mut was_voter, is_voter)
                 && let Fitness::Voter(heirs) = fitness
-                && let Some(pause) = pause_before_resigning(own, heirs)
-                && raft.metrics().borrow_watched().state.is_leader()
-                && last_resignation.lock().is_none_or(|last| last.elapsed() >= pause)
             {
-                *last_resignation.lock() = Some(Instant::now());
-                tracing::warn!("its links to the others are slow, so coordinator {id} is to lead");
-                let _ = raft.trigger().transfer_leader(id).await;
+                // The others are near each other, so this host may have become distant.
+                is_late_heir = heirs < PROMPT && began.elapsed() > LATE;
+                if let Some(pause) = pause_before_resigning(own, heirs) {
+                    resign(id, pause).await;
+                }
             }
         }
     };

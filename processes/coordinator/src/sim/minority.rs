@@ -92,7 +92,18 @@ pub async fn distant_leader() {
     pass();
 }
 
-/// The same, and the next leader crashes and restarts, so that the lead may come back to it.
+/// So far away that its host's server holds calls up, and it can judge nobody.
+pub async fn very_distant_leader() {
+    calm(any_size()).await;
+    let distant = with(|world| world.leader()).expect("a calm cluster has a leader").id;
+    let distance = Duration::from_millis(with(|world| world.rng.random_range(300..450)));
+    with(|world| world.machine(distant).distance = distance);
+    let has_heir = || with(|world| world.leader()).is_some_and(|it| it.id != distant);
+    within(3 * distance + Duration::from_secs(1), "it keeps the lead", has_heir).await;
+    pass();
+}
+
+/// The leader's link is slow, and the next leader crashes and restarts, so that the lead may come back to it.
 pub async fn distant_leader_and_a_crash() {
     calm(any_size()).await;
     let distant = with(|world| world.leader()).expect("a calm cluster has a leader").id;

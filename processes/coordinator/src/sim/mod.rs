@@ -261,6 +261,11 @@ fn a_sound_majority_leads_again_after_a_crash_beside_a_slow_link() {
 }
 
 #[test]
+fn a_very_distant_leader_makes_way_after_one_slow_probe() {
+    always(minority::very_distant_leader);
+}
+
+#[test]
 fn a_slow_leader_that_regains_the_lead_after_repeated_crashes_passes_it_on_again() {
     always(minority::distant_leader_regains_the_lead);
 }
