@@ -9,18 +9,21 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use onecopy_wire::{BLOCK_SIZE, Time};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::sync::Notify;
+use tokio::time::timeout;
 
 use crate::node::Node;
 use crate::peers::{Peer, Request};
 use crate::probes::Fitness;
 
-/// Less than any verdict takes, so none waits for a proof.
+/// Less than a verdict takes, unless that rests on the leader's own probe.
 const GAP: Duration = Duration::from_millis(200);
 
-/// By voter.
 #[derive(Default)]
-pub struct Echoes(Mutex<BTreeMap<u32, Echo>>);
+pub struct Echoes {
+    by_voter: Mutex<BTreeMap<u32, Echo>>,
+    hurry: Notify,
+}
 
 #[derive(Default)]
 struct Echo {
@@ -31,14 +34,19 @@ struct Echo {
 }
 
 impl Echoes {
+    /// A verdict may soon wait for a proof.
+    pub fn hurry(&self) {
+        self.hurry.notify_waiters();
+    }
+
     fn edit(&self, voter: u32, edit: impl FnOnce(&mut Echo)) {
-        edit(self.0.lock().entry(voter).or_default());
+        edit(self.by_voter.lock().entry(voter).or_default());
     }
 }
 
 /// When the last block left that a majority has had, itself included.
 pub fn heard_by_majority(node: &Node) -> Time {
-    let mut times = Vec::from_iter(node.echoes.0.lock().values().map(|it| it.answered));
+    let mut times = Vec::from_iter(node.echoes.by_voter.lock().values().map(|it| it.answered));
     times.push(node.uptime());
     times.sort_unstable();
     times.into_iter().nth_back(node.majority - 1).unwrap_or_default()
@@ -46,7 +54,7 @@ pub fn heard_by_majority(node: &Node) -> Time {
 
 /// For how long small requests have passed, while no majority has sent a block back.
 pub fn blocks_dropped_for(node: &Node) -> Duration {
-    let owed = node.echoes.0.lock().values().filter_map(|it| it.owed_since).min();
+    let owed = node.echoes.by_voter.lock().values().filter_map(|it| it.owed_since).min();
     let since = owed.map(|it| it.max(heard_by_majority(node)));
     since.map_or(Duration::ZERO, |since| node.uptime() - since)
 }
@@ -56,7 +64,7 @@ pub async fn ask_while_leading(node: &Node) -> Infallible {
     let ask = async |mut peer: Peer| {
         let id = peer.entry.id;
         loop {
-            sleep(GAP).await;
+            let _ = timeout(GAP, node.echoes.hurry.notified()).await;
             let sent = node.uptime();
             let votes = matches!(peer.ask(Request::Probe).await, Ok(Fitness::Voter(_)));
             let is_due = votes && node.reign.borrow().is_some();

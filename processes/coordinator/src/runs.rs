@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
+use onecopy_auth::Holder;
 use onecopy_cluster::messages::ToLink;
 use onecopy_map_rules::runs::{CHALLENGE_PATIENCE, Run};
 use onecopy_protocol::guard::Guard;
@@ -14,10 +15,10 @@ use tokio::time::timeout;
 use crate::framed::{Ended, Framed};
 use crate::node::Node;
 
-/// Asks a link whether its process is alive.
-struct Challenge {
-    contender: Run,
-    answer: oneshot::Sender<Answer>,
+/// Why a link is asked whether its process is alive.
+enum Question {
+    Challenge { contender: Run, answer: oneshot::Sender<Answer> },
+    Probe,
 }
 
 /// What became of a live holder, which has this address.
@@ -28,17 +29,23 @@ enum Answer {
 
 /// The link that each server's process holds.
 #[derive(Default)]
-pub struct Runs(Mutex<BTreeMap<ServerId, mpsc::Sender<Challenge>>>);
+pub struct Runs(Mutex<BTreeMap<ServerId, mpsc::Sender<Question>>>);
 
 impl Runs {
+    /// Has the judge told once the server's process shows that it is alive.
+    pub fn probe(&self, server: ServerId) {
+        self.0.lock().get(&server).inspect(|link| drop(link.try_send(Question::Probe)));
+    }
+
     /// Challenges the holder, and puts `link` in its place unless it stays.
-    async fn contend(&self, run: &Run, link: mpsc::Sender<Challenge>) -> Option<Answer> {
+    async fn contend(&self, run: &Run, link: mpsc::Sender<Question>) -> Option<Answer> {
         let server = run.member.server;
         loop {
             let holder = self.0.lock().get(&server).cloned();
             let challenge = async {
                 let (answer, answered) = oneshot::channel();
-                holder.as_ref()?.send(Challenge { contender: run.clone(), answer }).await.ok()?;
+                let question = Question::Challenge { contender: run.clone(), answer };
+                holder.as_ref()?.send(question).await.ok()?;
                 answered.await.ok()
             };
             let answer = timeout(CHALLENGE_PATIENCE, challenge).await.ok().flatten();
@@ -59,8 +66,8 @@ impl Runs {
 #[derive(Default)]
 pub struct ServerLock {
     /// It closes when another link takes this one's place.
-    challenges: Option<mpsc::Receiver<Challenge>>,
-    unanswered: VecDeque<Challenge>,
+    challenges: Option<mpsc::Receiver<Question>>,
+    unanswered: VecDeque<Question>,
 }
 
 impl ServerLock {
@@ -96,7 +103,10 @@ impl ServerLock {
         run: Run,
     ) -> Result<(), Ended> {
         self.check()?;
-        let Some(Challenge { contender, answer }) = self.unanswered.pop_front() else {
+        let Some(Question::Challenge { contender, answer }) = self.unanswered.pop_front() else {
+            if let Holder::Server(server) = framed.peer().holder {
+                node.judge.lock().note_answer(node.uptime(), server);
+            }
             return Ok(());
         };
         if contender.displaces(&run, node.machine.ledger.borrow().state.map()) {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::timing::TICK;
+use onecopy_wire::health::Finding;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::map::{ClusterMap, MapUpdate};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
@@ -82,6 +83,11 @@ impl Sim {
     /// The committed map.
     pub fn map(&self) -> &ClusterMap {
         self.world.coordinators.map()
+    }
+
+    /// The servers that the leader holds something against.
+    pub fn findings(&self) -> Vec<Finding> {
+        self.world.coordinators.judge.findings(self.now(), self.map())
     }
 
     /// The floor of a block's shard, by a majority of the coordinators.
@@ -196,6 +202,10 @@ impl Sim {
             }
             Event::PushRound => {
                 self.world.push_round();
+                Ok(())
+            }
+            Event::ProbeAnswer(server) => {
+                self.world.coordinators.judge.note_answer(self.world.timeline.now(), server);
                 Ok(())
             }
             Event::Report(from, report) => {

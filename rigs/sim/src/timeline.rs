@@ -69,6 +69,8 @@ pub enum Input {
     Map(Epoch, Rc<MapUpdate>),
     Promise((Way, NoteKind), Rc<Promise>),
     Gathered(Gathered),
+    /// The leader asks whether a server is alive.
+    Probe,
     Lane(LaneId, LaneInput),
     /// A caller starts a random operation.
     Call,
@@ -107,6 +109,8 @@ pub enum Event {
     Propose(Process, Vec<Proposal>),
     /// A lane's evidence reaches their leader.
     Report(Process, Box<Report>),
+    /// So does a server's answer to its probe.
+    ProbeAnswer(ServerId),
     /// Notes reach one of them, perhaps in the bundle that a gatherer sent at this time.
     Notes(usize, Option<(Process, Time)>, Vec<Parcel>),
     /// That one's flush with this number has ended.

@@ -136,6 +136,16 @@ pub enum Guard {
     ProbesCarryBlocks,
     /// 14: a partner that answers too late for a lease has failed.
     LatePartnerFails,
+    /// 115: a link whose answers are late, though both its lanes are at ease, is judged.
+    DelayedLinkIsJudged,
+    /// 115: lateness that a lane's own work or pause explains is not the link's.
+    StrainExcusesDelay,
+    /// 116: a process that falls silent for every observer at once is out sooner.
+    PlainSilenceIsEnough,
+    /// 116: but not while it answers the leader's own probe.
+    AnsweredProbeAcquits,
+    /// 116: nor if one of its links has lately been late.
+    OnlySuddenSilenceIsPlain,
     /// A link that has a standing queue at a low rate is reported.
     NarrowLinkFails,
     /// 14: in a tie, only a server that some node finds prompt drops its mirror.

@@ -1,5 +1,8 @@
 //! The way to the leader's production judge and back, on which a verdict may turn into a lie.
 
+use std::time::Duration;
+
+use onecopy_wire::ServerId;
 use onecopy_wire::health::{Judgement, Report, Verdict};
 
 use crate::dice::ms;
@@ -23,7 +26,14 @@ impl World {
         }
         let mut judge = std::mem::take(&mut self.coordinators.judge);
         let mut judgement = judge.hear(self.timeline.now(), report, self.coordinators.map());
+        let probed = judge.take_probes(self.timeline.now(), report, self.coordinators.map());
         self.coordinators.judge = judge;
+        for host in probed.into_iter().map(Host::from) {
+            if self.reaches_map(host) {
+                let delay = self.probe_delay(host);
+                self.wake(host, delay, Input::Probe);
+            }
+        }
         self.falsify(from.host, report, &mut judgement);
         self.trace(Host::Coordinators, format_args!("judges {report:?}: {:?}", judgement.verdicts));
         if self.reaches_map(from.host) {
@@ -32,6 +42,20 @@ impl World {
             let input = Input::Lane(report.lane, LaneInput::Judgement(judgement.into()));
             self.timeline.after(delay, Event::Input(from, input));
         }
+    }
+
+    /// Its process does that, whatever its lanes do.
+    pub fn answer_probe(&mut self, host: Host) {
+        if let Host::Server(id) = host
+            && !self.network.is_cut(host, Host::Coordinators)
+        {
+            let delay = self.probe_delay(host);
+            self.timeline.after(delay, Event::ProbeAnswer(ServerId(id as u32)));
+        }
+    }
+
+    fn probe_delay(&mut self, host: Host) -> Duration {
+        self.dice.around(self.config.map_delay / 2) + self.machine(host).card.delay
     }
 
     /// A server whose detectors lie is lied to as well.

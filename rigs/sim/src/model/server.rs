@@ -199,6 +199,7 @@ impl ServerHost {
                 self.tell_lanes(world, &LaneInput::Map(update));
             }
             Input::Gathered(it) => self.process.as_mut().expect("it runs").gather(world, it),
+            Input::Probe => world.answer_probe(self.process.as_ref().expect("it runs").shared.host),
             Input::Promise(how, promise) => {
                 let shared = &mut self.process.as_mut().expect("it runs").shared;
                 shared.outbox.note_answer(world.clock(shared.host), how, &promise);

@@ -275,12 +275,15 @@ fn a_node_whose_link_comes_and_goes_does_not_move_the_lead() -> Verdict {
 #[test]
 fn one_of_two_servers_whose_link_is_narrow_or_delayed_is_the_one_that_leaves() {
     for fault in [|bad| Narrow(bad, Some(125_000)), |bad| Delay(bad, 600)] {
-        needs(Guard::LatePartnerFails, Progress, || {
+        let scenario = || {
             for_each_timing(TIMINGS, |config| {
                 let (config, bad) = pair(config);
                 outlast(busy(config, heavy())?, bad, &[fault(bad)])
             })
-        });
+        };
+        scenario().unwrap();
+        // A delay is also judged before it costs the lease.
+        Guard::DelayedLinkIsJudged.without(|| needs(Guard::LatePartnerFails, Progress, scenario));
     }
 }
 

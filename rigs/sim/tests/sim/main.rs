@@ -17,6 +17,7 @@ mod damage;
 mod disks;
 #[cfg(debug_assertions)]
 mod early_notes;
+mod early_verdicts;
 #[cfg(debug_assertions)]
 mod fast_fence;
 #[cfg(debug_assertions)]

@@ -4,6 +4,7 @@
 //! the map and never changes it: a verdict only permits a partner's proposal. Only a server with an
 //! in-sync copy can propose, so no verdict drops a last copy.
 
+mod probes;
 mod records;
 #[cfg(test)]
 mod tests;
@@ -12,12 +13,15 @@ mod votes;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use onecopy_protocol::health::LATE;
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::health::{HEARTBEAT, LATE};
 use onecopy_wire::health::{Dispute, Finding, Judgement, MAX_OBSERVERS, Report};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::ClusterMap;
+use onecopy_wire::version::Since;
 use onecopy_wire::{NodeId, ServerId, Time};
 
+use self::probes::Probes;
 use self::records::Records;
 use self::votes::{Case, Lags};
 
@@ -30,6 +34,7 @@ const PROBES: u32 = 3;
 pub struct Judge {
     lanes: BTreeMap<ServerLane, Testimony>,
     records: Records,
+    probes: Probes,
     /// When the last block left that a majority has sent back. A sole coordinator needs none.
     heard_by_majority: Option<Time>,
 }
@@ -47,6 +52,9 @@ struct Testimony {
     least_lags: Observations,
     /// The servers with which its links have failed.
     failed: Vec<ServerId>,
+    /// Those with which they have fallen silent, or are delayed.
+    fell_silent: Vec<ServerId>,
+    delayed: Vec<ServerId>,
     /// By the far end and the beginning of each of its disputes.
     silences: BTreeMap<(ServerLane, Time), Silence>,
 }
@@ -61,21 +69,35 @@ struct Silence {
 }
 
 impl Judge {
-    /// Takes a lane's evidence, and decides its disputes. The cost does not grow with the cluster.
+    /// Takes a lane's evidence, and decides its disputes.
     pub fn hear(&mut self, now: Time, report: &Report, map: &ClusterMap) -> Judgement {
         let near = ServerLane { server: report.author.server, lane: report.lane };
         self.note(now, near, report);
+        for &(member, evidence) in &report.past_verdicts.0 {
+            if map.servers.by_id.contains_key(&member.server) {
+                self.records.recall(now, (member, near.server), evidence);
+            }
+        }
         let verdict = |dispute: &Dispute| {
             self.is_fit_to_judge(now, near, dispute).then_some(())?;
-            let evidence = self.case(now, near, dispute).decide()?;
+            let evidence = self.case(now, near, dispute, map).decide()?;
             let verdict = self.records.rule(now, report.author, dispute.partner, evidence, map)?;
-            Some((dispute.peer(), verdict))
+            Some(((dispute.peer(), verdict), (dispute.peer(), evidence)))
         };
-        let known =
-            report.disputes.iter().filter(|it| map.servers.by_id.contains_key(&it.partner.server));
-        let verdicts = known.filter_map(verdict).collect();
-        let evidence = Default::default();
+        let (verdicts, evidence) = known_disputes(report, map).filter_map(verdict).unzip();
+        let evidence = Since(evidence);
         Judgement { lane: report.lane, answers: report.sent, made: now, verdicts, evidence }
+    }
+
+    /// The servers to probe now, for a report that it has heard. A probe may be lost.
+    pub fn take_probes(&mut self, now: Time, report: &Report, map: &ClusterMap) -> Vec<ServerId> {
+        let suspect = known_disputes(report, map).filter(|it| it.is_delayed.0 || it.fell_silent.0);
+        suspect.map(|it| it.partner.server).filter(|&it| self.probes.take(now, it)).collect()
+    }
+
+    /// A server's process has answered a probe.
+    pub fn note_answer(&mut self, now: Time, server: ServerId) {
+        self.probes.note_answer(now, server);
     }
 
     /// A majority of the coordinators has sent back a block that left the leader at this time.
@@ -105,18 +127,18 @@ impl Judge {
             };
             (key, silence)
         };
+        let partners = |is_meant: fn(&&Dispute) -> bool| {
+            report.disputes.iter().filter(is_meant).map(|it| it.partner.server).collect()
+        };
         let testimony = Testimony {
             sent: report.sent,
             arrived: now,
             answered: if has_answered { (report.answers, now) } else { last.answered },
             observers: report.observers.iter().copied().take(2 * MAX_OBSERVERS).collect(),
             least_lags: report.least_lags.iter().copied().take(MAX_OBSERVERS).collect(),
-            failed: report
-                .disputes
-                .iter()
-                .filter(|it| it.has_failed)
-                .map(|it| it.partner.server)
-                .collect(),
+            failed: partners(|it| it.has_failed),
+            delayed: partners(|it| it.is_delayed.0),
+            fell_silent: partners(|it| it.fell_silent.0),
             silences: report.disputes.iter().map(silence).collect(),
         };
         self.lanes.insert(near, testimony);
@@ -132,10 +154,21 @@ impl Judge {
         self.heard_by_majority.is_none_or(|sent| sent >= needed)
     }
 
-    fn case(&self, now: Time, near: ServerLane, dispute: &Dispute) -> Case {
+    fn case(&self, now: Time, near: ServerLane, dispute: &Dispute, map: &ClusterMap) -> Case {
         let silence = self.lanes[&near].silences[&(dispute.peer(), dispute.began)];
+        // The near end may share the leader's host, and its trouble.
+        let overtaken_by = self.lanes[&near].answered.0.min(self.heard_by_majority.unwrap_or(now));
+        let probe_lag = self.probes.lag(dispute.partner.server, overtaken_by);
+        let ignores_probe =
+            probe_lag > HEARTBEAT && !self.probes.has_answered_lately(now, dispute.partner.server);
         Case {
             dispute: *dispute,
+            probe_lag,
+            is_near_delayed_elsewhere: (self.recent(now, near.server).flat_map(|it| &it.delayed))
+                .any(|&it| it != dispute.partner.server),
+            is_heard_by_none: dispute.fell_silent.0
+                && (ignores_probe || !Guard::AnsweredProbeAcquits.holds())
+                && self.is_silent_for_all(now, dispute.partner.server, map),
             far_silence: if silence.probes >= PROBES {
                 now - silence.since
             } else {
@@ -150,6 +183,15 @@ impl Judge {
             far: self.lags(now, dispute.partner.server, |it| &it.observers),
             least_far: self.lags(now, dispute.partner.server, |it| &it.least_lags),
         }
+    }
+
+    /// Whether it has made no report, and has fallen silent for each of its partners.
+    fn is_silent_for_all(&self, now: Time, server: ServerId, map: &ClusterMap) -> bool {
+        let pairs = map.shards.iter().filter(|it| it.has_in_sync(server));
+        let mut partners = pairs.flat_map(|it| it.in_sync()).filter(|it| it.server != server);
+        let misses_it = |lane: &Testimony| lane.fell_silent.contains(&server);
+        self.recent(now, server).next().is_none()
+            && partners.all(|it| self.recent(now, it.server).any(misses_it))
     }
 
     fn recent(&self, now: Time, server: ServerId) -> impl Iterator<Item = &Testimony> {
@@ -167,4 +209,8 @@ impl Judge {
         }
         lags
     }
+}
+
+fn known_disputes<'a>(report: &'a Report, map: &ClusterMap) -> impl Iterator<Item = &'a Dispute> {
+    report.disputes.iter().filter(|it| map.servers.by_id.contains_key(&it.partner.server))
 }

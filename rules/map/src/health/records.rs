@@ -55,6 +55,13 @@ impl Records {
         }
     }
 
+    /// An earlier leader put a process out, and this partner still goes on without it.
+    pub fn recall(&mut self, now: Time, (member, partner): (Member, ServerId), evidence: Evidence) {
+        let (ruled, out_until, next_back_off) = (now, now, Duration::ZERO);
+        let record = Record { member, partner, evidence, ruled, out_until, next_back_off };
+        self.by_server.entry(member.server).or_insert(record);
+    }
+
     /// Why a process is out, if it is.
     pub fn keeps_out(&self, now: Time, member: Member) -> Option<Evidence> {
         self.of(member).filter(|it| now < it.out_until).map(|it| it.evidence)

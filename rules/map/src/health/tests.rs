@@ -1,4 +1,4 @@
-use onecopy_protocol::health::FIRST_BACK_OFF;
+use onecopy_protocol::health::{FIRST_BACK_OFF, PROMPT};
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::health::{Resource, Shortfall, Verdict};
 use onecopy_wire::map::{ServerInfo, Servers, ShardEntry};
@@ -18,6 +18,8 @@ struct Court {
     observers: Observations,
     /// No link has failed.
     only_lags: bool,
+    /// The link is delayed, with this lag.
+    delay: Option<Duration>,
     /// In place of a shard of servers 4 and 0, and one of 4 and 1.
     shards: Option<Vec<ShardEntry>>,
 }
@@ -38,9 +40,9 @@ impl Court {
             partner: member(accused),
             lane,
             began: Time::ZERO,
-            lag: LATE,
+            lag: self.delay.unwrap_or(LATE),
             has_failed,
-            is_delayed: Default::default(),
+            is_delayed: Since(self.delay.is_some()),
             fell_silent: Default::default(),
             shortfall,
         };
@@ -58,6 +60,7 @@ impl Court {
         let servers = Servers { revision: 1, by_id };
         let map = ClusterMap { shards, servers, ..Default::default() };
         let judgement = self.judge.hear(self.now, &report, &map);
+        self.judge.take_probes(self.now, &report, &map);
         judgement.verdicts.first().map(|it| it.1)
     }
 }
@@ -134,4 +137,53 @@ fn a_server_that_is_out_for_its_lag_is_out_on_the_links_that_only_lag_too() {
     assert!(!ask(0, 2, 2 * LATE, false) && !ask(4, 0, Duration::ZERO, true));
     assert!(ask(2, 0, Duration::ZERO, false));
     assert!(ask(4, 0, Duration::ZERO, true) && !ask(0, 4, 2 * LATE, true));
+}
+
+/// Its three nodes have these lags to whoever asks, over a link that is delayed and has not failed.
+fn ask_delayed(court: &mut Court, (asker, accused): (u32, u32), lags: [Duration; 3]) -> bool {
+    court.observers = (0..).map(NodeId).zip(lags).collect();
+    (court.only_lags, court.delay) = (true, court.delay.or(Some(LATE)));
+    court.ask(asker, accused, None).is_some()
+}
+
+const ALL_PROMPT: [Duration; 3] = [Duration::ZERO; 3];
+
+/// Whether server 4 may go on without server 0, which never answers the leader's probe.
+fn wins_within_a_second(court: &mut Court, lags: [Duration; 3]) -> bool {
+    (0..40).any(|_| ask_delayed(court, (4, 0), lags))
+}
+
+#[test]
+fn one_late_node_puts_a_delayed_server_out_only_while_the_link_lags_too() {
+    let is_out = |link_lag, late_nodes| {
+        let mut court = Court { delay: Some(link_lag), ..Court::default() };
+        let lags = [0, 1, 2].map(|node| if node < late_nodes { 2 * LATE } else { Duration::ZERO });
+        assert!(!ask_delayed(&mut court, (0, 4), lags));
+        ask_delayed(&mut court, (4, 0), ALL_PROMPT)
+    };
+    let cases = [(PROMPT, 1), (PROMPT, 2), (LATE, 0), (LATE, 1)];
+    assert_eq!(cases.map(|(lag, nodes)| is_out(lag, nodes)), [false, true, false, true]);
+}
+
+#[test]
+fn an_end_that_may_itself_be_the_delayed_one_does_not_win_by_the_leaders_probe() {
+    assert!(wins_within_a_second(&mut Court::default(), ALL_PROMPT));
+    assert!(!wins_within_a_second(&mut Court::default(), [Duration::ZERO, PROMPT, PROMPT]));
+
+    let mut court = Court::default();
+    assert!((0..40).all(|_| {
+        court.lane = LaneId(1);
+        ask_delayed(&mut court, (4, 1), ALL_PROMPT);
+        court.lane = LaneId(0);
+        !ask_delayed(&mut court, (4, 0), ALL_PROMPT)
+    }));
+}
+
+#[test]
+fn a_probe_is_late_only_once_a_majority_has_answered_a_later_one() {
+    let mut court = Court::default();
+    court.judge.note_heard_by_majority(court.now + TICK);
+    assert!(!wins_within_a_second(&mut court, ALL_PROMPT));
+    court.judge.note_heard_by_majority(court.now);
+    assert!(ask_delayed(&mut court, (4, 0), ALL_PROMPT));
 }

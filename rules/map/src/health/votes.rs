@@ -17,6 +17,11 @@ pub(super) struct Case {
     pub dispute: Dispute,
     /// For how long the near end has answered the leader, and the far end has not.
     pub far_silence: Duration,
+    /// How long the leader's own probe of the far end has been out.
+    pub probe_lag: Duration,
+    pub is_near_delayed_elsewhere: bool,
+    /// The far end has fallen silent for all its partners, and for the leader.
+    pub is_heard_by_none: bool,
     /// With how many servers the links of the near end have failed, and those of the far end.
     pub failed_partners: [usize; 2],
     /// What another dispute has shown.
@@ -34,6 +39,9 @@ impl Case {
     pub fn decide(&self) -> Option<Evidence> {
         if self.dispute.missed_by > 0 && Guard::UnreachedServerIsOut.holds() {
             return Some(Evidence::Unreached(self.dispute.missed_by));
+        }
+        if let Some(evidence) = self.plain_evidence() {
+            return Some(evidence);
         }
         if !self.dispute.has_failed {
             // Each connection of a lossy host stalls by itself, so its nodes may wait while this one only lags.
@@ -56,6 +64,27 @@ impl Case {
             Some(Evidence::Silent)
         } else {
             self.far_is_out_for.or_else(|| self.break_tie())
+        }
+    }
+
+    /// What need not wait for the link to fail. Nothing may speak against the near end.
+    fn plain_evidence(&self) -> Option<Evidence> {
+        let prompt = self.near.values().filter(|&&lag| lag < PROMPT).count();
+        if 2 * prompt <= self.near.len()
+            || self.is_near_delayed_elsewhere
+            || !votes(&self.near, &self.far).is_empty()
+        {
+            None
+        } else if self.dispute.is_delayed.0 {
+            let mut lags = votes(&self.far, &self.near);
+            lags.extend(Some(self.probe_lag).filter(|&lag| lag > LAGGING));
+            // Any network loses a packet now and then, so two connections must be late at once.
+            let count = lags.len() as u32;
+            let worst = lags.into_iter().max().filter(|_| count > 1 || self.dispute.lag > LAGGING);
+            worst.map(|lag| Evidence::Lags(count, lag))
+        } else {
+            let is_plain = self.is_heard_by_none && Guard::PlainSilenceIsEnough.holds();
+            is_plain.then_some(Evidence::Silent)
         }
     }
 

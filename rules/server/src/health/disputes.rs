@@ -1,9 +1,10 @@
 //! Reports lagging links and slow partners to the leading coordinator, and takes its verdicts.
 
-use onecopy_protocol::health::{FIRST_BACK_OFF, LAGGING, LASTING, LATE};
+use onecopy_protocol::health::{FIRST_BACK_OFF, HEARTBEAT, LAGGING, LASTING, LATE};
 use onecopy_wire::Member;
-use onecopy_wire::health::{Dispute, Judgement, Report, Shortfall, Verdict};
+use onecopy_wire::health::{Dispute, Evidence, Judgement, Report, Shortfall, Verdict};
 use onecopy_wire::lanes::ServerLane;
+use onecopy_wire::version::Since;
 
 use super::traffic::queued_traffic;
 use crate::lane::host::Cx;
@@ -22,10 +23,14 @@ impl Shards {
         // Nodes whose links rest are heard only if they are asked.
         let mut misses = cx.host.partners.links.values().filter_map(|it| it.told_of_miss);
         let is_missed = misses.any(|told| cx.now - told < LATE);
-        if (disputes.is_empty() && !is_asked && !is_missed) || cx.host.health.disk().is_hung() {
+        let has_case = !disputes.is_empty() || is_asked || is_missed;
+        let past_verdicts = self.take_past_verdicts(cx);
+        if (!has_case && past_verdicts.is_empty()) || cx.host.health.disk().is_hung() {
             return;
         }
-        cx.probe_observers();
+        if has_case {
+            cx.probe_observers();
+        }
         let host = &*cx.host;
         cx.net.report_health(Report {
             author: host.me,
@@ -35,8 +40,25 @@ impl Shards {
             disputes,
             observers: host.health.observers.lags(&host.stalls),
             least_lags: host.health.observers.least_lags(),
-            past_verdicts: Default::default(),
+            past_verdicts: Since(past_verdicts),
         });
+    }
+
+    /// Now and then, as a lane does not know when the lead moves.
+    fn take_past_verdicts(&self, cx: &mut Cx<'_>) -> Vec<(Member, Evidence)> {
+        if cx.now - cx.host.health.reminded < LASTING {
+            return Vec::new();
+        }
+        cx.host.health.reminded = cx.now;
+        let links = cx.host.partners.links.iter().filter(|(_, it)| !it.health.is_in_dispute());
+        let mut past =
+            Vec::from_iter(links.filter_map(|(&peer, it)| Some((peer, it.health.past_verdict?))));
+        for (peer, _) in
+            Vec::from_iter(past.extract_if(.., |it| self.partner_in_sync(cx, it.0).is_some()))
+        {
+            cx.host.partners.link_mut(peer).health.past_verdict = None;
+        }
+        past.into_iter().map(|it| it.1).collect()
     }
 
     fn review_link(&self, cx: &mut Cx<'_>, peer: ServerLane) -> Option<Dispute> {
@@ -46,7 +68,15 @@ impl Shards {
         }
         let (link, stalls) = (&cx.host.partners.links[&peer], &cx.host.stalls);
         let (lag, has_failed) = (link.health.lag(stalls), link.has_failed(stalls));
-        let is_late = has_failed && link.speaker(stalls).is_some() && link.health.queue() > LAGGING;
+        let is_delayed = may_accuse && link.health.is_delayed(cx.now, stalls);
+        let is_late = (has_failed || is_delayed)
+            && link.speaker(stalls).is_some()
+            && link.health.queue() > LAGGING;
+        let fell_silent = may_accuse
+            && link.health.was_punctual()
+            && lag > LAGGING
+            && link.silence(stalls) > HEARTBEAT
+            && cx.host.health.at_ease_for(cx.now) > lag;
         let narrow =
             queued_traffic(link).filter(|_| may_accuse && link.health.has_standing_queue());
         let is_outpaced = cx.is_outpaced(link);
@@ -55,8 +85,12 @@ impl Shards {
         let is_missed = may_accuse
             && cx.host.health.nodes_missing(peer).next().is_some()
             && self.is_led_from(cx, peer);
-        let is_unwell =
-            lag > LAGGING || has_failed || shortfall.is_some() || narrow.is_some() || is_missed;
+        let is_unwell = lag > LAGGING
+            || has_failed
+            || is_delayed
+            || shortfall.is_some()
+            || narrow.is_some()
+            || is_missed;
         let partner = is_unwell.then(|| self.partner_in_sync(cx, peer)).flatten();
         let health = &mut cx.host.partners.link_mut(peer).health;
         let Some(partner) = partner else {
@@ -64,7 +98,8 @@ impl Shards {
             if shortfall.is_some() {
                 health.relapse(cx.now);
             }
-            if is_late && may_accuse || shortfall.is_some() || is_outpaced {
+            let has_not_mended = health.is_on_probation(cx.now) && is_delayed;
+            if is_late && may_accuse || has_not_mended || shortfall.is_some() || is_outpaced {
                 health.keep_out(cx.now, FIRST_BACK_OFF);
             }
             health.dispute = None;
@@ -80,8 +115,8 @@ impl Shards {
             began,
             lag,
             has_failed,
-            is_delayed: Default::default(),
-            fell_silent: Default::default(),
+            is_delayed: Since(is_delayed),
+            fell_silent: Since(fell_silent),
             missed_by,
             shortfall,
             narrow,
@@ -140,6 +175,13 @@ impl Server {
                 if let Some(Verdict::Out(back_off) | Verdict::Narrow(back_off)) = *verdict {
                     link.health.was_narrow = matches!(verdict, Some(Verdict::Narrow(_)));
                     link.health.keep_out(cx.now, back_off);
+                }
+                // A silent server is plain to see without it.
+                let mut evidence = judgement.evidence.0.iter();
+                if let Some(&(_, it)) =
+                    evidence.find(|it| it.0 == *peer && it.1 != Evidence::Silent)
+                {
+                    link.health.past_verdict = link.last_linked().map(|member| (member, it));
                 }
             }
         });

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::health::{
-    FIRST_BACK_OFF, HEARTBEAT, LASTING, LONGEST_BACK_OFF, QUEUED, SICK, smoothed,
+    FIRST_BACK_OFF, HEARTBEAT, HELD_UP, LAGGING, LASTING, LATE, LONGEST_BACK_OFF, PUNCTUAL, QUEUED,
+    SICK, smoothed,
 };
 use onecopy_protocol::timing::{BackOff, LEASE, Stalls, after_drift};
-use onecopy_wire::Time;
-use onecopy_wire::health::Verdict;
+use onecopy_wire::health::{Evidence, Verdict};
+use onecopy_wire::{Member, Time};
 
 /// The best round trip grows by this part of the time, so that a longer route comes to be distance.
 const FORGETTING: u32 = 200;
@@ -26,9 +27,17 @@ pub(crate) struct LinkHealth {
     /// How much longer than that the last answer took.
     queue: Duration,
     average_queue: Duration,
+    /// When an answer last took a heartbeat longer, or the process was first linked.
+    punctual_since: Time,
+    /// When the network last held an answer up, as the lanes at both ends were at ease.
+    held_up: Option<Time>,
+    /// Until then it counts that it has done so twice in a row.
+    delayed_until: Time,
     next_ballast: Time,
     /// When the present dispute began, and the last verdict in it.
     pub(super) dispute: Option<(Time, Option<Verdict>)>,
+    /// What a leader held against the partner, until that is in sync again.
+    pub(super) past_verdict: Option<(Member, Evidence)>,
     /// Since when the partner's disk has had a shortfall.
     pub(super) short_since: Option<Time>,
     /// That is why it was last put out.
@@ -41,7 +50,7 @@ pub(crate) struct LinkHealth {
 
 impl LinkHealth {
     pub fn new(now: Time) -> Self {
-        Self { answered: now, ..Self::default() }
+        Self { answered: now, punctual_since: now, ..Self::default() }
     }
 
     /// A connection's first probe follows a block, so an answer shows that it carries them.
@@ -58,13 +67,38 @@ impl LinkHealth {
         is_due
     }
 
-    pub fn note_answer(&mut self, now: Time, asked: Time) {
+    pub fn note_answer(&mut self, now: Time, asked: Time, both_at_ease_for: Duration) {
         let (took, forgotten) = (now - asked, (asked - self.answered) / FORGETTING);
         let best = self.best_round_trip.map_or(took, |best| took.min(best + forgotten));
         (self.best_round_trip, self.queue) = (Some(best), took - best);
         self.answered = self.answered.max(asked);
         // One pause is no queue.
         self.average_queue = smoothed(self.average_queue, self.queue.min(SICK * QUEUED));
+        if self.queue > HEARTBEAT {
+            self.punctual_since = now;
+        }
+        // No distance is excused, or a server could come back as far away as it was put out.
+        let is_late = self.queue > HELD_UP || took > LATE;
+        if is_late && (both_at_ease_for > took || !Guard::StrainExcusesDelay.holds()) {
+            // One stall makes all the answers late that were under way.
+            if self.held_up.is_some_and(|at| at <= asked && now - at < LASTING) {
+                self.delayed_until = now + LASTING;
+            }
+            self.held_up = Some(now);
+        }
+    }
+
+    /// Whether the network has lately held an answer up, and then another. One outage that has
+    /// ended is no reason to act.
+    pub(super) fn is_delayed(&self, now: Time, stalls: &Stalls) -> bool {
+        let was_held_up = self.held_up.is_some_and(|at| now - at < LASTING);
+        (now < self.delayed_until || was_held_up && stalls.waited(self.answered) > LAGGING)
+            && Guard::DelayedLinkIsJudged.holds()
+    }
+
+    /// Whether its answers have long come on time, up to the last.
+    pub(super) fn was_punctual(&self) -> bool {
+        self.answered - self.punctual_since > PUNCTUAL || !Guard::OnlySuddenSilenceIsPlain.holds()
     }
 
     pub fn has_answered_since(&self, since: Time) -> bool {

@@ -20,6 +20,7 @@ mod trials;
 mod verdicts;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use onecopy_protocol::health::LATE;
 use onecopy_wire::health::Traffic;
@@ -49,6 +50,8 @@ pub(crate) struct Health {
     has_dispute: bool,
     /// When the last judgement was made, by the leader's clock.
     judged: Time,
+    /// When the leader was last reminded of past verdicts.
+    reminded: Time,
 }
 
 impl Health {
@@ -63,6 +66,10 @@ impl Health {
 
     pub fn traffic(&self) -> Traffic {
         self.traffic.read()
+    }
+
+    pub fn at_ease_for(&self, now: Time) -> Duration {
+        self.traffic.at_ease_for(now)
     }
 
     pub fn has_dispute(&self) -> bool {

@@ -17,6 +17,8 @@ pub(super) struct TrafficMeter {
     ways: [Meter; 2],
     ticked: Option<Time>,
     own_wait: Duration,
+    /// The last tick that was not prompt, or found that the lane had been busy for as long.
+    strained: Time,
     /// The blocks a second that the quickest recent echo has shown, and when.
     shown: (u32, Time),
 }
@@ -27,7 +29,17 @@ impl TrafficMeter {
             meter.note(now, Work { done: bytes, busy: now - Time::ZERO });
         }
         let lateness = now - self.ticked.replace(now).map_or(now, |last| last + TICK);
-        self.own_wait = smoothed(self.own_wait, lateness.max(now - last_idle));
+        let wait = lateness.max(now - last_idle);
+        self.own_wait = smoothed(self.own_wait, wait);
+        if wait > PROMPT {
+            self.strained = now;
+        }
+    }
+
+    /// For how long the lane has run on time, with time to spare. It may have woken since its last tick.
+    pub fn at_ease_for(&self, now: Time) -> Duration {
+        let runs = self.ticked.is_some_and(|last| now - last <= TICK + PROMPT);
+        if runs { now - self.strained } else { Duration::ZERO }
     }
 
     /// A block has gone to a node and back in this time.

@@ -135,7 +135,7 @@ impl Shards {
         let from_majority = self.leases_to_pass(cx, sender, &beat, given.keys());
         cx.host.partners.link_mut(peer).leases.given = given;
         let (asked, roster_revision) = (beat.sent, beat.roster_revision);
-        let at_ease_for = Since::default();
+        let at_ease_for = Since(cx.host.health.at_ease_for(cx.now));
         let leased = Leased { asked, roster_revision, changes, from_majority, at_ease_for };
         cx.tell_peer(peer, &PeerMessage::Leased(leased));
     }
@@ -147,9 +147,10 @@ impl Shards {
         sender: Member,
         leased: Leased,
     ) {
-        let Leased { asked, roster_revision, changes, from_majority, .. } = leased;
+        let Leased { asked, roster_revision, changes, from_majority, at_ease_for } = leased;
+        let both_at_ease_for = at_ease_for.0.min(cx.host.health.at_ease_for(cx.now));
         let partner = cx.host.partners.link_mut(peer);
-        partner.health.note_answer(cx.now, asked);
+        partner.health.note_answer(cx.now, asked, both_at_ease_for);
         cx.host.pacer.note_queue(cx.now, peer, partner.health.queue());
         let mut held = std::mem::take(&mut partner.leases.held);
         for (shard, term) in changes {

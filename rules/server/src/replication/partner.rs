@@ -92,6 +92,10 @@ impl Partner {
         self.live(stalls).filter(|_| self.heard > self.link_changed)
     }
 
+    pub fn last_linked(&self) -> Option<Member> {
+        self.last_linked
+    }
+
     pub fn away_since(&self) -> Time {
         self.met.max(self.heard)
     }

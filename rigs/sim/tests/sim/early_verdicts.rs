@@ -1,0 +1,213 @@
+//! Verdicts that do not wait for a link to fail: on a sudden silence, and on a delay in the network.
+
+use std::time::Duration;
+
+use onecopy_protocol::guard::Guard;
+use onecopy_protocol::health::PUNCTUAL;
+use onecopy_sim::Fault::*;
+use onecopy_sim::Promise::Progress;
+use onecopy_sim::{Config, Host, Load, Sim, Verdict, ensure, ms};
+use onecopy_wire::ServerId;
+use onecopy_wire::health::Evidence;
+
+use crate::guards::needs;
+use crate::script::*;
+
+const TIMINGS: u64 = 6;
+
+/// Three servers that each lead a shard and mirror another, and whose links have long been punctual.
+fn ring(config: Config) -> Verdict<Sim> {
+    let homes = [[0, 1], [1, 2], [2, 0]].map(|home| home.map(ServerId)).to_vec();
+    let phase = ms(17 * config.seed);
+    let config = Config { servers: 3, homes, inspections: 0.02, saturation: 0.0, ..config };
+    let mut sim = Sim::healthy(with_near_witness(config))?;
+    sim.run_for(PUNCTUAL + phase)?;
+    sim.set_load(Some(Load::default()));
+    sim.run_for(ms(500)).map(|()| sim)
+}
+
+fn is_in_sync(sim: &Sim, server: Host) -> bool {
+    sim.map().shards.iter().flat_map(|it| it.in_sync()).any(|it| Host::from(it.server) == server)
+}
+
+fn is_out_within(sim: &mut Sim, server: Host, limit: Duration) -> Verdict {
+    let is_out = sim.run_until(limit, |sim| !is_in_sync(sim, server))?;
+    ensure(is_out, Progress, || format!("{server:?} is still in the map"))
+}
+
+fn outlast_pause(sim: &mut Sim, millis: u64) -> Verdict {
+    sim.inject(&[Freeze(S0)])?;
+    sim.run_without_failover(ms(millis))?;
+    sim.inject(&[Thaw(S0)])
+}
+
+#[test]
+fn a_server_that_nobody_hears_any_more_is_out_in_half_the_time() {
+    let scenario = |config: Config| {
+        let fault = [Freeze, Isolate, PowerCut][config.seed as usize % 3];
+        let mut sim = ring(config)?;
+        sim.inject(&[fault(S0)])?;
+        is_out_within(&mut sim, S0, ms(450))?;
+        sim.run_for(ms(2000))?;
+        let longest = sim.totals().longest_wait;
+        ensure(longest < ms(500), Progress, || format!("a call took {longest:?}"))?;
+        sim.finish()
+    };
+    needs(Guard::PlainSilenceIsEnough, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+#[test]
+fn a_server_that_wakes_at_any_moment_of_an_early_verdict_breaks_no_promise() -> Verdict {
+    for_each_timing(30, |config| {
+        let pause = ms(250 + 10 * config.seed);
+        let mut sim = ring(config)?;
+        sim.inject(&[Freeze(S0)])?;
+        sim.run_for(pause)?;
+        sim.inject(&[Thaw(S0)])?;
+        sim.run_for(ms(1500))?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_pause_of_200_ms_costs_no_shard() -> Verdict {
+    for_each_timing(2 * TIMINGS, |config| {
+        let mut sim = ring(config)?;
+        outlast_pause(&mut sim, 200)?;
+        sim.run_without_failover(ms(1000))
+    })
+}
+
+#[test]
+fn a_server_whose_lanes_are_held_up_keeps_its_shards_while_its_process_answers() {
+    let scenario = |config| {
+        let mut sim = ring(config)?;
+        sim.inject(&Vec::from_iter((0..4).map(|lane| PauseLane(0, lane))))?;
+        sim.run_without_failover(ms(550))?;
+        sim.inject(&[ResumeLanes(0)])?;
+        sim.run_without_failover(ms(1000))
+    };
+    needs(Guard::AnsweredProbeAcquits, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+#[test]
+fn a_server_that_often_waits_for_a_core_gets_the_whole_time() {
+    let scenario = |config| {
+        let mut sim = ring(config)?;
+        [220, 550, 550].into_iter().try_for_each(|millis| {
+            outlast_pause(&mut sim, millis)?;
+            sim.run_without_failover(ms(2000))
+        })
+    };
+    needs(Guard::OnlySuddenSilenceIsPlain, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+#[test]
+fn a_server_that_one_partner_still_hears_gets_the_whole_time() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = ring(config)?;
+        sim.inject(&[Cut(S0, S1), Cut(S0, Host::Coordinators)])?;
+        sim.run_without_failover(ms(550))
+    })
+}
+
+#[test]
+fn a_partner_that_has_itself_just_stood_still_has_no_evidence() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = ring(config)?;
+        sim.inject(&[Freeze(S0), Freeze(S1)])?;
+        sim.run_without_failover(ms(150))?;
+        sim.inject(&[Thaw(S1)])?;
+        sim.run_without_failover(ms(400))
+    })
+}
+
+#[test]
+fn a_server_that_turns_distant_is_out_though_its_lease_survives_and_stays_out_until_it_is_near() {
+    let scenario = |config: Config| {
+        let each_way = [280, 350, 420][config.seed as usize % 3];
+        let is_punctual = config.seed % 2 == 1;
+        let mut sim = ring(config)?;
+        // On a punctual link, the delay begins with a sudden silence.
+        if !is_punctual {
+            outlast_pause(&mut sim, 220)?;
+            sim.run_for(ms(1000))?;
+        }
+        sim.inject(&[Delay(S0, each_way)])?;
+        is_out_within(&mut sim, S0, ms(2000))?;
+        let is_back = sim.run_until(ms(20_000), |sim| is_in_sync(sim, S0))?;
+        let longest = sim.totals().longest_wait;
+        ensure(!is_back && longest < ms(2500), Progress, || format!("{is_back}, {longest:?}"))?;
+        sim.inject(&[Widen(S0)])?;
+        sim.finish()
+    };
+    needs(Guard::DelayedLinkIsJudged, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+/// As under heavy loss: now one of its ways stalls and now another, and none for long enough to fail.
+#[test]
+fn a_server_whose_connections_keep_stalling_is_out() {
+    let scenario = |config| {
+        let mut sim = ring(config)?;
+        let others = Vec::from_iter(sim.hosts().filter(|&it| it != S0).chain([Host::Coordinators]));
+        for _ in 0..3 {
+            sim.inject(&Vec::from_iter(others.iter().map(|&it| Cut(it, S0))))?;
+            sim.run_for(ms(630))?;
+            sim.inject(&[Rejoin(S0)])?;
+            sim.run_for(ms(5))?;
+        }
+        is_out_within(&mut sim, S0, ms(100))?;
+        sim.finish()
+    };
+    needs(Guard::DelayedLinkIsJudged, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+#[test]
+fn answers_that_are_late_for_a_servers_own_pauses_are_not_held_against_its_link() {
+    let scenario = |config| {
+        let mut sim = ring(config)?;
+        [220, 600, 600, 600].into_iter().try_for_each(|millis| {
+            outlast_pause(&mut sim, millis)?;
+            sim.run_without_failover(ms(700))
+        })
+    };
+    needs(Guard::StrainExcusesDelay, Progress, || for_each_timing(TIMINGS, scenario));
+}
+
+#[test]
+fn a_new_leader_names_the_server_that_is_out_until_that_is_back() -> Verdict {
+    let mut sim = ring(config())?;
+    sim.inject(&[DropLarge(S0)])?;
+    is_out_within(&mut sim, S0, ms(3000))?;
+    sim.inject(&[LoseLeader])?;
+    sim.inject(&[Start(Host::Coordinators)])?;
+    assert_eq!(sim.findings(), []);
+    sim.run_for(ms(2000))?;
+    let named = Vec::from_iter(sim.findings().iter().map(|it| (it.server, it.evidence)));
+    assert!(matches!(named[..], [(ServerId(0), Evidence::Lags(..))]), "{named:?}");
+    sim.inject(&[Widen(S0)])?;
+    sim.finish()?;
+    assert_eq!(sim.findings(), []);
+    Ok(())
+}
+
+/// Each timing has another mix of a fault, its length, lanes and a server whose detectors lie.
+#[test]
+fn early_verdicts_break_no_promise_while_the_detectors_lie() -> Verdict {
+    for_each_timing(36, |config| {
+        let (seed, most_lanes) = (config.seed, 1 + config.seed as usize % 2);
+        let mut sim = ring(Config { most_lanes, ..config })?;
+        sim.excuse(&OUTAGE);
+        let (fault, mend) = [
+            (Freeze(S0), Thaw(S0)),
+            (Isolate(S0), Rejoin(S0)),
+            (Delay(S0, 150), Widen(S0)),
+            (Delay(S0, 400), Widen(S0)),
+        ][seed as usize / 2 % 4];
+        sim.inject(&[Lie(seed as usize % 3, 30, 100), fault])?;
+        sim.run_for(ms(260 + 40 * seed))?;
+        sim.inject(&[mend])?;
+        sim.run_for(ms(1000))?;
+        sim.finish()
+    })
+}
