@@ -272,24 +272,27 @@ fn a_node_whose_link_comes_and_goes_does_not_move_the_lead() -> Verdict {
     sim.finish()
 }
 
+/// A delay is also judged before it costs the lease, which would hide the loss of this guard.
+fn needs_lateness_to_fail(scenario: impl Fn() -> Verdict) {
+    scenario().unwrap();
+    Guard::DelayedLinkIsJudged.without(|| needs(Guard::LatePartnerFails, Progress, scenario));
+}
+
 #[test]
 fn one_of_two_servers_whose_link_is_narrow_or_delayed_is_the_one_that_leaves() {
     for fault in [|bad| Narrow(bad, Some(125_000)), |bad| Delay(bad, 600)] {
-        let scenario = || {
+        needs_lateness_to_fail(|| {
             for_each_timing(TIMINGS, |config| {
                 let (config, bad) = pair(config);
                 outlast(busy(config, heavy())?, bad, &[fault(bad)])
             })
-        };
-        scenario().unwrap();
-        // A delay is also judged before it costs the lease.
-        Guard::DelayedLinkIsJudged.without(|| needs(Guard::LatePartnerFails, Progress, scenario));
+        });
     }
 }
 
 #[test]
 fn writes_do_not_wait_for_a_server_that_is_refilled_through_a_narrow_link() {
-    needs(Guard::LatePartnerFails, Progress, || {
+    needs_lateness_to_fail(|| {
         for_each_timing(TIMINGS, |config| {
             let mut sim = busy(Config { inspections: 0.02, ..config }, heavy())?;
             sim.inject(&[EmptyDisk(1)])?;
