@@ -13,7 +13,8 @@ use crate::command::Stamped;
 use crate::host::{self, Runtime};
 use crate::ledger::Applied;
 use crate::machine::Machine;
-use crate::{Error, node::fatal};
+use crate::node::{Node, fatal};
+use crate::{Error, probes};
 
 openraft::declare_raft_types!(
     /// Addresses stay out of Raft's sight, so that the cluster file can change them.
@@ -73,7 +74,7 @@ pub async fn compact_by_size(raft: &Raft, machine: &Machine) -> Result<Infallibl
 }
 
 /// Campaigns as soon as a silent leader's lease has ended. openraft would add a whole election timeout.
-pub async fn campaign_on_silence(raft: &Raft) -> Result<Infallible, Error> {
+pub async fn campaign_on_silence(node: &Node, raft: &Raft) -> Result<Infallible, Error> {
     let (mut metrics, mut campaigned_after) = (raft.metrics(), None);
     loop {
         let contact = metrics.borrow_and_update().last_leader_contact.map(|it| it.into_inner());
@@ -84,7 +85,9 @@ pub async fn campaign_on_silence(raft: &Raft) -> Result<Infallible, Error> {
         let percent = 101 + (host::random() % 20) as u32;
         sleep((LEADER_SILENCE * percent / 100).saturating_sub(heard.elapsed())).await;
         if metrics.borrow_watched().last_leader_contact.is_some_and(|it| *it == heard) {
-            raft.trigger().elect(true).await.map_err(fatal)?;
+            if probes::may_campaign(node) {
+                raft.trigger().elect(true).await.map_err(fatal)?;
+            }
             campaigned_after = contact;
         }
     }

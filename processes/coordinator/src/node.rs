@@ -82,6 +82,8 @@ pub struct Node {
     pub readers: Readers,
     born: tokio::time::Instant,
     pub round_trips: RoundTrips,
+    /// When it last passed the lead on for its slow links.
+    pub resigned: Mutex<Option<tokio::time::Instant>>,
     pub echoes: Echoes,
     /// Where the log ended when the coordinators last started with none voting, if it took part.
     pub cold_start: OnceLock<u64>,
@@ -145,6 +147,7 @@ impl Node {
             readers: Readers::default(),
             born: tokio::time::Instant::now(),
             round_trips: RoundTrips::default(),
+            resigned: Mutex::default(),
             echoes: Echoes::default(),
             cold_start: OnceLock::new(),
             is_outdated: AtomicBool::new(false),
@@ -197,7 +200,7 @@ impl Node {
             never = leading::hush_without_majority(self, raft, &is_hushed) => match never {},
             never = leading::resign_if_disk_lags(self, raft) => match never {},
             never = leading::seek_lead_for_epoch(self) => match never {},
-            result = consensus::campaign_on_silence(raft) => result,
+            result = consensus::campaign_on_silence(self, raft) => result,
             result = consensus::compact_by_size(raft, &self.machine) => result,
             never = probes::watch_links(self, raft, links) => match never {},
             never = echoes::ask_while_leading(self) => match never {},

@@ -113,16 +113,21 @@ fn pause_before_resigning(own: Duration, heirs: Duration) -> Option<Duration> {
     Some(if heirs <= SLOW_ROUND_TRIP { PEER_TIMEOUT } else { AFTER_SLOW_LINKS })
 }
 
+/// If its heir does not take over, the others elect. A distant candidate would then depose the winner.
+pub fn may_campaign(node: &Node) -> bool {
+    node.resigned.lock().is_none_or(|at| at.elapsed() > 2 * PEER_TIMEOUT)
+}
+
 /// Probes the other voters and keeps their spare connections sound. Passes the lead on while a
 /// majority is slow to answer.
 pub async fn watch_links(node: &Node, raft: &Raft, links: Vec<(Peer, Arc<Spares>)>) -> Infallible {
     let voters = node.machine.ledger.borrow().voters.clone();
-    let last_resignation = Mutex::new(None::<Instant>);
     let resign = async |heir: u32, pause: Duration| {
         if raft.metrics().borrow_watched().state.is_leader()
-            && last_resignation.lock().is_none_or(|last| last.elapsed() >= pause)
+            && node.resigned.lock().is_none_or(|last| last.elapsed() >= pause)
         {
-            *last_resignation.lock() = Some(Instant::now());
+            *node.resigned.lock() = Some(Instant::now());
+            raft.runtime_config().elect(false);
             tracing::warn!("its links to the others are slow, so coordinator {heir} is to lead");
             let _ = raft.trigger().transfer_leader(heir).await;
         }
@@ -152,6 +157,7 @@ pub async fn watch_links(node: &Node, raft: &Raft, links: Vec<(Peer, Arc<Spares>
                 Err(_) => spares.discard(),
             }
             peer.change_line(spares);
+            raft.runtime_config().elect(may_campaign(node));
             let fitness = answer.unwrap_or(Fitness::NoVoter);
             let is_voter = fitness != Fitness::NoVoter;
             node.round_trips.note(id, if is_voter { began.elapsed() } else { Duration::MAX });
