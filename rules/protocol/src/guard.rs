@@ -138,8 +138,6 @@ pub enum Guard {
     LatePartnerFails,
     /// 115: a link whose answers are late, though both its lanes are at ease, is judged.
     DelayedLinkIsJudged,
-    /// 115: lateness that a lane's own work or pause explains is not the link's.
-    StrainExcusesDelay,
     /// 116: a process that falls silent for every observer at once is out sooner.
     PlainSilenceIsEnough,
     /// 116: but not while it answers the leader's own probe.

@@ -144,17 +144,16 @@ fn a_server_that_turns_distant_is_out_though_its_lease_survives_and_stays_out_un
     needs(Guard::DelayedLinkIsJudged, Progress, || for_each_timing(TIMINGS, scenario));
 }
 
-/// As under heavy loss: now one of its ways stalls and now another, and none for long enough to fail.
+/// As under heavy loss: its partners' links stall again and again, never for long, and its nodes' for longer.
 #[test]
 fn a_server_whose_connections_keep_stalling_is_out() {
     let scenario = |config| {
         let mut sim = ring(config)?;
-        let others = Vec::from_iter(sim.hosts().filter(|&it| it != S0).chain([Host::Coordinators]));
-        for _ in 0..3 {
-            sim.inject(&Vec::from_iter(others.iter().map(|&it| Cut(it, S0))))?;
-            sim.run_for(ms(630))?;
-            sim.inject(&[Rejoin(S0)])?;
-            sim.run_for(ms(5))?;
+        for _ in 0..4 {
+            sim.inject(&[S1, S2, Host::Node(0), Host::Node(1)].map(|it| Cut(it, S0)))?;
+            sim.run_for(ms(300))?;
+            sim.inject(&[Rejoin(S1), Rejoin(S2)])?;
+            sim.run_for(ms(100))?;
         }
         is_out_within(&mut sim, S0, ms(100))?;
         sim.finish()
@@ -163,15 +162,18 @@ fn a_server_whose_connections_keep_stalling_is_out() {
 }
 
 #[test]
-fn answers_that_are_late_for_a_servers_own_pauses_are_not_held_against_its_link() {
-    let scenario = |config| {
+fn a_pause_is_not_held_against_a_link_that_has_just_been_delayed() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
         let mut sim = ring(config)?;
-        [220, 600, 600, 600].into_iter().try_for_each(|millis| {
-            outlast_pause(&mut sim, millis)?;
-            sim.run_without_failover(ms(700))
-        })
-    };
-    needs(Guard::StrainExcusesDelay, Progress, || for_each_timing(TIMINGS, scenario));
+        for _ in 0..2 {
+            sim.inject(&[Cut(S1, S0)])?;
+            sim.run_without_failover(ms(300))?;
+            sim.inject(&[Rejoin(S0)])?;
+            sim.run_without_failover(ms(400))?;
+        }
+        outlast_pause(&mut sim, 500)?;
+        sim.run_without_failover(ms(2000))
+    })
 }
 
 #[test]

@@ -50,7 +50,7 @@ impl Shards {
             return Vec::new();
         }
         cx.host.health.reminded = cx.now;
-        let links = cx.host.partners.links.iter().filter(|(_, it)| !it.health.is_in_dispute());
+        let links = cx.host.partners.links.iter().filter(|(_, it)| it.health.dispute.is_none());
         let mut past =
             Vec::from_iter(links.filter_map(|(&peer, it)| Some((peer, it.health.past_verdict?))));
         for (peer, _) in
@@ -68,10 +68,8 @@ impl Shards {
         }
         let (link, stalls) = (&cx.host.partners.links[&peer], &cx.host.stalls);
         let (lag, has_failed) = (link.health.lag(stalls), link.has_failed(stalls));
+        let is_late = has_failed && link.speaker(stalls).is_some() && link.health.queue() > LAGGING;
         let is_delayed = may_accuse && link.health.is_delayed(cx.now, stalls);
-        let is_late = (has_failed || is_delayed)
-            && link.speaker(stalls).is_some()
-            && link.health.queue() > LAGGING;
         let fell_silent = may_accuse
             && link.health.was_punctual()
             && lag > LAGGING
@@ -85,20 +83,17 @@ impl Shards {
         let is_missed = may_accuse
             && cx.host.health.nodes_missing(peer).next().is_some()
             && self.is_led_from(cx, peer);
-        let is_unwell = lag > LAGGING
-            || has_failed
-            || is_delayed
-            || shortfall.is_some()
-            || narrow.is_some()
-            || is_missed;
-        let partner = is_unwell.then(|| self.partner_in_sync(cx, peer)).flatten();
+        let is_unwell =
+            lag > LAGGING || has_failed || shortfall.is_some() || narrow.is_some() || is_missed;
+        let partner = (is_unwell || is_delayed).then(|| self.partner_in_sync(cx, peer)).flatten();
         let health = &mut cx.host.partners.link_mut(peer).health;
+        health.is_unwell = is_unwell && partner.is_some();
         let Some(partner) = partner else {
             // A newcomer is dropped with no verdict.
             if shortfall.is_some() {
                 health.relapse(cx.now);
             }
-            let has_not_mended = health.is_on_probation(cx.now) && is_delayed;
+            let has_not_mended = is_delayed && health.was_just_out(cx.now);
             if is_late && may_accuse || has_not_mended || shortfall.is_some() || is_outpaced {
                 health.keep_out(cx.now, FIRST_BACK_OFF);
             }
@@ -174,6 +169,7 @@ impl Server {
                 cx.host.review_due |= verdict.is_some();
                 if let Some(Verdict::Out(back_off) | Verdict::Narrow(back_off)) = *verdict {
                     link.health.was_narrow = matches!(verdict, Some(Verdict::Narrow(_)));
+                    link.health.judged_out = Some(cx.now);
                     link.health.keep_out(cx.now, back_off);
                 }
                 // A silent server is plain to see without it.

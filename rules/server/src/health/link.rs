@@ -23,6 +23,8 @@ const BALLASTED: u32 = 10;
 pub(crate) struct LinkHealth {
     /// When the last answered probe was sent, or the process was first linked.
     answered: Time,
+    /// When the last answer came.
+    heard: Time,
     best_round_trip: Option<Duration>,
     /// How much longer than that the last answer took.
     queue: Duration,
@@ -36,12 +38,16 @@ pub(crate) struct LinkHealth {
     next_ballast: Time,
     /// When the present dispute began, and the last verdict in it.
     pub(super) dispute: Option<(Time, Option<Verdict>)>,
+    /// The dispute is about the present, and not only about a recent delay.
+    pub(super) is_unwell: bool,
     /// What a leader held against the partner, until that is in sync again.
     pub(super) past_verdict: Option<(Member, Evidence)>,
     /// Since when the partner's disk has had a shortfall.
     pub(super) short_since: Option<Time>,
     /// That is why it was last put out.
     pub(super) was_narrow: bool,
+    /// When a verdict last put it out.
+    pub(super) judged_out: Option<Time>,
     out_until: Time,
     leads_from: Time,
     /// The last one that it got as a newcomer, on which the leader does not rule.
@@ -71,7 +77,7 @@ impl LinkHealth {
         let (took, forgotten) = (now - asked, (asked - self.answered) / FORGETTING);
         let best = self.best_round_trip.map_or(took, |best| took.min(best + forgotten));
         (self.best_round_trip, self.queue) = (Some(best), took - best);
-        self.answered = self.answered.max(asked);
+        (self.answered, self.heard) = (self.answered.max(asked), now);
         // One pause is no queue.
         self.average_queue = smoothed(self.average_queue, self.queue.min(SICK * QUEUED));
         if self.queue > HEARTBEAT {
@@ -79,20 +85,24 @@ impl LinkHealth {
         }
         // No distance is excused, or a server could come back as far away as it was put out.
         let is_late = self.queue > HELD_UP || took > LATE;
-        if is_late && (both_at_ease_for > took || !Guard::StrainExcusesDelay.holds()) {
+        if is_late && both_at_ease_for > took {
             // One stall makes all the answers late that were under way.
             if self.held_up.is_some_and(|at| at <= asked && now - at < LASTING) {
                 self.delayed_until = now + LASTING;
             }
             self.held_up = Some(now);
+        } else if is_late {
+            // A lane's pause makes its nodes' echoes late too.
+            (self.held_up, self.delayed_until) = (None, Time::ZERO);
         }
     }
 
     /// Whether the network has lately held an answer up, and then another. One outage that has
-    /// ended is no reason to act.
+    /// ended is no reason to act. Nor is a link that brings no answer, as its far end may be paused.
     pub(super) fn is_delayed(&self, now: Time, stalls: &Stalls) -> bool {
         let was_held_up = self.held_up.is_some_and(|at| now - at < LASTING);
         (now < self.delayed_until || was_held_up && stalls.waited(self.answered) > LAGGING)
+            && now - self.heard < HELD_UP
             && Guard::DelayedLinkIsJudged.holds()
     }
 
@@ -153,6 +163,11 @@ impl LinkHealth {
         now < self.out_until
     }
 
+    /// A delay begins as a silence, which has no back-off. Later its own resync may fill the link.
+    pub(super) fn was_just_out(&self, now: Time) -> bool {
+        self.is_out(now) || self.judged_out.is_some_and(|at| now - at < FIRST_BACK_OFF)
+    }
+
     /// Only load shows whether a server that was out has mended, and that takes a while.
     pub fn is_on_trial(&self, now: Time) -> bool {
         self.is_on_probation(now) && now < self.out_until + LASTING
@@ -170,10 +185,38 @@ impl LinkHealth {
     }
 
     pub fn is_in_dispute(&self) -> bool {
-        self.dispute.is_some()
+        self.is_unwell
     }
 
     pub fn is_on_probation(&self, now: Time) -> bool {
         now < self.leads_from
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether the link is delayed after heartbeats that left and came back at these milliseconds.
+    fn is_delayed_after(answers: &[(u64, u64)], both_at_ease_for: Duration) -> bool {
+        let at = |millis| Time::ZERO + Duration::from_millis(millis);
+        let (mut link, mut now) = (LinkHealth::new(Time::ZERO), Time::ZERO);
+        for &(asked, answered) in [(0, 1)].iter().chain(answers) {
+            now = at(answered);
+            link.note_answer(now, at(asked), both_at_ease_for);
+        }
+        link.is_delayed(now, &Stalls::default())
+    }
+
+    #[test]
+    fn two_stalls_in_a_row_are_a_delay_unless_a_lane_explains_them() {
+        let stalls = [(100, 400), (500, 800)];
+        assert_eq!([LASTING, LAGGING].map(|it| is_delayed_after(&stalls, it)), [true, false]);
+    }
+
+    #[test]
+    fn one_stall_is_none_and_nor_are_two_that_are_far_apart() {
+        assert!(!is_delayed_after(&[(100, 600), (200, 600), (300, 600)], LASTING));
+        assert!(!is_delayed_after(&[(100, 400), (2000, 2300)], LASTING));
     }
 }
