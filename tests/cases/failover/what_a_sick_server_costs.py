@@ -33,7 +33,9 @@ def measure(name):
     fault, _, beside = name.partition("+")
     leader = next(row["id"] for row in rig.ask("status")["coordinators"] if row["leader"])
     victim = leader if beside else SERVERS - 1
-    flags = f"--nodes {NODES} --rate {RATE} --warmup {WARMUP}s --duration {SECS}s --apart-from {victim} --no-audit --json"
+    flags = (
+        f"--nodes {NODES} --rate {RATE} --warmup {WARMUP}s --duration {SECS}s --apart-from {victim} --no-audit --json"
+    )
     bench = rig.spawn("n0", BIN, "bench", "--workload", "larkspur", *flags.split(), log="bench")
     # The fill before the warm-up reads nothing.
     while bench.poll() is None and not rig.ask("status")["servers"][0].get("flash_reads"):
