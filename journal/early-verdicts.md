@@ -38,6 +38,9 @@ So the harm grows with the length of the freeze, and a shorter one is the mend. 
 
 The price is that a single pause of 0.25 to 0.75 s, after 5 s without one, may now cost a failover and a resync. Callers wait no longer for that than for the pause. Reading through the mirror was weighed and not built: a caller soon sticks at a write, and engines could not use it.
 
+Flat out on 36 servers, with one after another paused for 150 ms every 0.65 s, neither build had a failover in three runs of 12 s. Flat-out lanes are not at ease, so they have no early verdict anyway.
+Those runs carried 453,000, 456,000 and 477,000 reads a second, against 482,000, 475,000 and 485,000 before. The newer build had other changes too, and the cause was not traced.
+
 An attached engine waits out its lease whatever the verdict. Under `pgbench` at 100 transactions a second, with one of four servers frozen, the longest took 1.22, 1.21 and 1.17 s before this change.
 
 ## A delay
@@ -65,10 +68,30 @@ Now one answer of over 500 ms is followed by a probe at once, and the lead goes 
 One of the coordinators' 100 seeds then failed. The heir did not take over, the others elected it, and the distant one's vote of the same term deposed it again. The older code passed 250 seeds and the new 249, so the new timing may only have uncovered that.
 A coordinator that has resigned for its links now does not campaign for 4 s.
 
+## Measured
+
+[A script](../tests/cases/failover/what_a_sick_server_costs.py) gave four servers a namespace each, under three nodes at 1,200 reads a second. Each cluster had three quiet cores, and `quick` builds before and after took turns. Cells are the longest call in seconds. None failed.
+
+| fault | before | after | goal |
+|---|---|---|---|
+| freeze | 0.76, 0.75, 0.76 | 0.32, 0.29, 0.33 | 0.4 |
+| cut | 0.74, 0.75, 0.74 | 0.30, 0.38, 0.29 | 0.4 |
+| a round trip of 900 ms | 1.64, 0.99, 1.60 | 0.32, 0.34, 0.35 | 2.5 |
+| a third of the packets lost, nine runs | 0.90 to 2.81, median 1.94 | 0.83 to 1.64, median 1.02 | 2.5 |
+| the leader's host: cut | 1.62, 1.51, 1.49 | 1.26, 1.27, 1.23 | 0.4: **missed** |
+| distant | 4.51, 4.67, 4.31 | 2.23, 2.37, 2.40 | 2.5 |
+| lossy | 3.25, 2.26, 1.79 | 2.36, 3.25, 2.93 | 2.5: **missed** |
+
+The distant server's gain is the sudden silence's, as a delay begins with one. The distant leader's needs both its hand-over and the rule for delays.
+Other shards' p99 was 1.5 to 1.9 ms when calm, and 1.5 to 1.9 under each of the first four faults. With the leader's host it was 2 to 870 ms, since the failover then outlasts the leases of the shards that its server mirrors.
+
+A lossy leader gained nothing. Its probes of a sound server are late too, so it must trust them less, and it keeps the lead for as long as small messages get through.
+On cores that were overloaded several times over, twelve lossy spells took 1.1 to 6.4 s, with an earlier form of the rule. No lane is at ease there, so the old rules decide.
+
 ## Left
 
 - A server with no node, or whose partners have no time to spare, still takes 750 ms. So does a freeze within 5 s of a late answer.
-- If the leader's whole host freezes or is cut off, an election comes first.
+- If the leader's whole host freezes or is cut off, an election comes first. If it is lossy, calls wait about 3 s.
 - Nothing bounds how soon two of a lossy host's connections are late at once. It is only likely.
 - A round trip of 250 to 500 ms comes to count as distance within a minute, and that server is then taken back.
 - Two sightings on crowded cores were not reproduced, and nothing was changed for them: `disk-slow` under load alone, and `link-sick` after nine quick restarts. A lane that is a lease late for its own work still loses its shards.
