@@ -12,5 +12,6 @@
 
 **Cost.** If such a link mends for all but the leader, the server rejoins up to a minute later.
 
-**Left open.** A new leader has no verdicts, and partners keep a server out with no new dispute. So after any change of the lead, `status` says only `unprotected`. The case is expected to fail with `named`.
-Partners could go on reporting a server that is out, but the verdicts would then lengthen its back-off while it resyncs. That was not built.
+**The second half.** A new leader had no verdicts, and partners keep a server out with no new dispute. So after any change of the lead, `status` said only `unprotected`.
+Going on with the dispute would have lengthened the back-off during a resync. Instead a judgement now carries its evidence, and each partner repeats that every 1.5 s until the server is in sync again. The leader only shows it, and gives no verdict or back-off for it.
+The case holds with `named`, and so does `a_new_leader_names_the_server_that_is_out_until_that_is_back` in the simulator.

@@ -1,4 +1,4 @@
-# 1112: calls wait over 5 s when the leader's host becomes distant (open)
+# 1112: calls wait over 5 s when the leader's host becomes distant
 
 **Found by** a record of calls under faults at 77e02035.
 
@@ -10,4 +10,6 @@ So the next leader puts that server out only at its next stall, and until then a
 **What failed.** The leader was made to resign after two probes of over 600 ms, sent with no pause. The lead then moved after about 2.6 s, but in the run that was traced the shards failed over 3.6 s later.
 Twelve tries took 4.5 to 7.2 s, so that was undone. Putting a server out for a delay that its lease survives was not tried: load causes such delays too, and must cause no failover.
 
-**Test.** failover/leaders_host_becomes_distant.py is expected to fail. It is a race, and about one try in three takes over 5 s.
+**Fix.** Both halves were needed. The leader hands over after one late probe and an overdue one, and a link that the network delays is judged though its lease survives. Lanes say when their own load explains a delay. See [early verdicts](../early-verdicts.md#a-delay).
+
+**Test.** failover/leaders_host_becomes_distant.py, of which about one try in three took over 5 s. In the simulators, `a_very_distant_leader_makes_way_after_one_slow_probe` and `a_server_that_turns_distant_is_out_though_its_lease_survives_and_stays_out_until_it_is_near`.

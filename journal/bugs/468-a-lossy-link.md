@@ -15,8 +15,8 @@ In the one spell that was traced, the links failed 2.5, 3.5, 4.25, 6 and 7.25 s 
 
 **Cost.** A wrong verdict may cost the resync of more shards.
 
-**Left.** Nothing bounds the time until the first link fails, and a verdict for silence does not spread, as it may concern one lane. So a node's own connection can still stall for 5 s.
+**The rest.** Nothing bounded the time until the first link failed, while nodes had long voted against the server. Now a link that the network has held up twice is judged at once. See [early verdicts](../early-verdicts.md#a-delay).
 
-**Test.** `tests/cases/failover/lossy_server.py` is expected to fail. It depends on chance, and did in 2 of 4 early runs. In 40 later spells at its 40%, before this fix, no call took over 2.9 s.
+**Test.** `tests/cases/failover/lossy_server.py` failed in 2 of 4 early runs. In the simulator, `a_server_whose_connections_keep_stalling_is_out` fails without the fix.
 
 Found by: the check of the promises under load.
