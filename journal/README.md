@@ -120,6 +120,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 ## Health and load
 
 - [One health model](one-health-model.md)
+- [Verdicts before a link has failed](early-verdicts.md)
 - [Admission control](admission-control.md)
 - [Where a light volume waited](neighbours.md)
 - [A link's rate](a-links-rate.md)

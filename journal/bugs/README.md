@@ -46,10 +46,8 @@ No answer is wrong.
 | 425 | Of only two servers, one goes on alone as their link stalls. A node that then loses it waits until either link works. | Run three servers. |
 | 409 | A failover takes over 5 s if a sync of the coordinators' disks takes over about 600 ms. Losing their leader and a server at once takes 1.2 s and five syncs. Under steady writes, losing only a server takes [up to five syncs](409-slow-syncs-delay-a-failover.md). | Give them fast disks. |
 | 412 | The coordinators' majority needs a slow link, as one is down or all are far apart. A failover then takes [over 5 s](412-a-leader-on-a-slow-link.md): with their leader lost too, 6.5 s at a round trip of 400 ms, and 12 s at 800 ms. It takes longer if their connections must be dialled again. From about a second on, that link makes no majority, and nothing is served. | Mend the link, or run five coordinators of which four are near each other. |
-| 1112 | The host of a server and of the leading coordinator gets a round trip of about 0.9 s. Calls [wait up to 7 s](1112-the-leaders-host-becomes-distant.md) before its shards fail over. | Stop that server until its link is mended. |
 | 420 | A link is too narrow for the load, and no node can [show another server's to be twice as wide](../a-links-rate.md): all are narrow, or the nodes are far away, short of CPU, or on the slow one of only two servers. Calls queue and may time out. A queue of over a second costs a server its shards, even if all have one. | On `calls-queue` in `status`, lower the load or drain that server. |
 | 1079 | All disks' syncs, or all links between mirrors, turn slow at once under hundreds of writers. [Credit is halved](1079-credit-collapses-on-slow-syncs.md#left) until that shows no queue, so with syncs of 600 ms, writes can take 6 s or more meanwhile. | Keep the default `timeout`, or a longer one. |
-| 468 | A server loses 25 to 40% of its packets. Enough heartbeats may pass that it [keeps its shards for a while](468-a-lossy-link.md), and calls now and then wait about 5 s. | Stop that server until its link is mended. |
 | 473 | A server's lane gets no CPU at all for 750 ms. It [counts as hung](473-a-starved-lane-loses-its-lead.md), so its shards fail over and are resynced. | Run no other heavy work on a server's cores. |
 | 310 | All servers restart at once under 500 nodes or more, or hundreds of busy nodes start at once, with almost no CPU to spare. The nodes [reconnect so slowly](../a-crowd-of-nodes.md#left) that calls time out. | Restart one failure domain at a time. Give the servers more cores, or pause some nodes until it is over. |
 
@@ -62,7 +60,6 @@ No answer is wrong.
 | 348 | A debugger stops one thread of a server just while that holds a lock of the store, or sends to a coordinator. [The other lanes stop too](348-a-lane-stopped-under-a-lock.md). If the partner is dead, calls wait until the thread runs. So do new connections, if it stops the main thread. | Stop no single thread of a server that has last copies. |
 | 932 | If an SQLite program sets `SQLITE_LIMIT_ATTACHED` to 0 inside a transaction, [the old limit returns](932-nine-small-defects.md) at its end. `PRAGMA "main".page_count`, in that very spelling, copies the database. | Set limits outside transactions, and leave the quotes out. |
 | 520 | Without `--exclusive`, the NBD gateway drops unanswered writes that came before `NBD_CMD_DISC` if the client closes at once, as [they must not land late](520-nbd-at-the-end.md). | Wait for the answers, or for the gateway to close. |
-| 1111 | The coordinators' lead moves while a sick server is out, as it does if that server's link drops large packets. `status` and `sick_server` then [no longer name it](1111-a-sick-server-sends-the-lead-round.md). | On `unprotected` with every server up, check the one that leads no shard. |
 | 1078 | A server hands its shards over and stops, and its heir dies with no write made. `declare-lost` [calls them at risk](1078-a-false-risk-after-a-hand-over.md), though no write is lost. | Add `--accept-data-loss`. |
 | 402 | A retried write ends as "outcome unknown" if over 5,120 other programs have written to its shard meanwhile. | Keep programs connected. |
 
