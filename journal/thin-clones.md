@@ -70,7 +70,7 @@ These are medians of each run's first round, from a development build on three c
 A flat clone's reads were the same. Its first write took 0.86 to 0.95 times the plain one, only because the discard that follows it delays whichever write comes next.
 On that host a first write after a snapshot took 1.13, 1.19 and 1.15 times a plain one, against a goal of 1.25. So the store still does not hand the old slot over.
 
-**Faults.** One run of `chaos --mixed full` made 28 clones, flattened 31 times and read clones in full 143 times. Another found [an old false alarm of `audit`](bugs/1560-an-audit-met-a-marker-twice.md).
+**Faults.** One run of `chaos --mixed full` made 28 clones, flattened 31 times and read clones in full 143 times, and one with damaged disks 36, 23 and 161. A third found [an old false alarm of `audit`](bugs/1560-an-audit-met-a-marker-twice.md).
 
 ## Wrong guesses
 

@@ -18,7 +18,7 @@ use crate::common::{
     let_disks_note_their_commits, pattern, server,
 };
 use crate::deletions::fill_disks;
-use crate::upkeep::rot;
+use crate::upkeep::{replace_every_disk, rot};
 use crate::{BLOCKS, expect, filled};
 
 /// [`filled`], and `copy` as a clone of `db@a`.
@@ -230,19 +230,7 @@ fn clones_outlast_every_disk_that_they_were_made_on() {
     cluster.onecopy("volume clone db@a flat").ok();
     cluster.onecopy("volume flatten flat").ok();
     fill(&db, 0..128, 1, Placement::Uncached);
-    cluster.onecopy("drain 2").ok();
-    cluster.settle();
-    for id in 0..2 {
-        cluster.kill(server(id));
-        fill(&copy, 192..256, 2 + id, Placement::Uncached);
-        std::fs::remove_dir_all(cluster.data_dir(server(id))).unwrap();
-        cluster.restart(server(id)).unwrap();
-        cluster.settle();
-    }
-    cluster.assert_audit_is_clean();
-    cluster.processes().into_iter().for_each(|role| cluster.kill(role));
-    cluster.start_all().unwrap();
-    cluster.settle();
+    replace_every_disk(&mut cluster, |id| fill(&copy, 192..256, 2 + id, Placement::Uncached));
     expect(&cluster, "flat", BLOCKS, 0);
     expect(&cluster, "copy", 0..192, 0);
     expect(&cluster, "copy", 192..256, 3);

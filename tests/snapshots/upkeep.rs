@@ -28,16 +28,13 @@ pub fn rot(cluster: &TestCluster, id: u32, block: u64) {
     file.sync_all().unwrap();
 }
 
-#[test]
-fn a_snapshot_outlasts_every_disk_that_it_was_taken_on() {
-    let (mut cluster, db) = filled(3);
-    cluster.onecopy("snapshot create db@a").ok();
-    fill(&db, 0..128, 1, Placement::Uncached);
+/// Drains the third server, empties the others in turn, and restarts everything.
+pub fn replace_every_disk(cluster: &mut TestCluster, while_away: impl Fn(u32)) {
     cluster.onecopy("drain 2").ok();
     cluster.settle();
     for id in 0..2 {
         cluster.kill(server(id));
-        fill(&db, 128 + 32 * u64::from(id)..192, 2, Placement::Uncached);
+        while_away(id);
         fs::remove_dir_all(cluster.data_dir(server(id))).unwrap();
         cluster.restart(server(id)).unwrap();
         cluster.settle();
@@ -46,6 +43,16 @@ fn a_snapshot_outlasts_every_disk_that_it_was_taken_on() {
     cluster.processes().into_iter().for_each(|role| cluster.kill(role));
     cluster.start_all().unwrap();
     cluster.settle();
+}
+
+#[test]
+fn a_snapshot_outlasts_every_disk_that_it_was_taken_on() {
+    let (mut cluster, db) = filled(3);
+    cluster.onecopy("snapshot create db@a").ok();
+    fill(&db, 0..128, 1, Placement::Uncached);
+    replace_every_disk(&mut cluster, |id| {
+        fill(&db, 128 + 32 * u64::from(id)..192, 2, Placement::Uncached)
+    });
     expect(&cluster, "db@a", BLOCKS, 0);
     assert_eq!(listed(&cluster), [ready("db@a", 192)]);
 }
