@@ -39,7 +39,16 @@ What is left: a first round that is interrupted starts again. And ids are never 
 
 ## Figures
 
-The lag under load has yet to be measured.
+A `quick` build of 5f4e2fee on 32 idle cores of an AMD EPYC. Each cluster had three servers with two lanes, flushes of 500 µs and flash reads of 250 µs, on loopback without encryption.
+`bench --workload larkspur` ran a twelfth's rate on 1 GiB, which was 41,500 reads and 4,400 writes a second, beside `--every 10s`.
+
+| run | the first round, 1 GiB | four later ones, 141 to 144 MiB each | the lag at worst |
+|---|--:|--:|--:|
+| 1 | 5.3 s | 0.6 to 1.0 s | 11.0 s |
+| 2 | 2.3 s | 0.6 s | 10.6 s |
+| 3 | 2.2 s | 0.7 s | 10.7 s |
+
+The lag is the interval plus a round, and the goal was 30 s. No answer was wrong, and no call failed. A real link must carry those 15 MB a second. On a larger volume fewer writes fall on the same block, so it would be up to 36.
 
 ## Under faults
 
