@@ -26,3 +26,6 @@ A split extent is a kind of entry that 0.4.0 and 0.5.0 refuse while they load th
 
 Two tests fill a volume with sequences, and rely on each taking an extent. They now run on 0.5.0's stored cluster, which is not finalized, so they also show that it gets no cells.
 Two more needed a volume too small for a new instance, which is now 32 MiB. Bug 1082's load had filled the little room that three databases left. It ran out of time with 30 times as many pages, so an unlogged table now takes that room.
+
+[The independent test of kept WAL](postgresql-what-is-only-kept.md#an-independent-test) ran on volumes of 1 to 2 GiB, so its tables were in cells. They were dropped, truncated, vacuumed and grown past their first MiB through
+over 25 crashes and lost hosts and a server's failover. Each had exactly its last commit's rows, and `pg_amcheck` was clean wherever it ran.

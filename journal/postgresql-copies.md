@@ -78,3 +78,11 @@ A new identifier cannot be written before recovery, as each segment's header has
 It then patches `pg_control` and the checkpoint's segment, and stores that segment as a file with an empty log, which is the state after a `move`. A new timeline alone lost on paper: the original's standbys would follow it.
 
 A rollback leaves a directory whose WAL goes on from the volume's. `onecopy_run` has the map's count of rollbacks, and another count is refused.
+
+### An independent test
+
+Eleven clones were taken under load, of which eight became standbys and three separate instances. Each had every commit from before its snapshot, also after its host was lost, and a standby also after a promotion.
+These held too: a separate instance from a standby's snapshot with a prepared transaction, a standby of that, a separate instance on timeline 2, a rebuild after a flatten, and a rollback, after which the old directory was refused.
+
+Read, and not run: a volume that began as a clone stays one for `rebuild`. If it is later a replica and is promoted, its instance last ran elsewhere, so the default is to make it separate, which drops its slots.
+The map cannot tell that from a clone of a replica that was rolled back, for which the default is right. The manual now says to name the role.

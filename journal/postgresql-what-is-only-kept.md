@@ -61,3 +61,15 @@ A deleted slot counts as dropped only then, or in a directory that was just rebu
 `rebuild` goes on without its mark if that write is refused. No old host can restart then either.
 
 A table that has filled the disks still cannot be dropped until something else makes room.
+
+## An independent test
+
+Three writers rewrote small tables in long transactions, with catalog changes, `VACUUM FULL pg_class` and records of up to 5 MiB, on segments of 4 MiB. One logical slot was consumed, and another and a physical one were forgotten.
+Each acknowledged commit was looked for in the tables after every start, and in each logical slot's changes at the end. Nothing was lost.
+
+| what was done | result |
+|---|---|
+| Three runs of eight crashes or lost hosts | Two ended with every commit in both slots, and `pg_waldump` read all 178 and 165 streamed segments. In the third the kept WAL filled the volume of 1 GiB at the eighth start, which said to grow it. |
+| The same once, with this agent and 0.5.0's in turn, on a cluster of 0.5.0 | The same, with 223 segments. |
+| The disks filled four times, and the physical slot was deleted, twice in a rebuilt directory | One start was enough each time. The logical slot, which lagged, had every commit after a further lost host. |
+| Both copies of a kept block rotted, and the directory was rebuilt | Decoding and `pg_replication_slot_advance` failed at it, and skipped nothing. A standby was refused there. With the old segment copied in, all of them went on, also after another rebuild. |
