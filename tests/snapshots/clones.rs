@@ -84,7 +84,9 @@ fn the_manuals_commands_leave_a_flat_clone_and_no_snapshot() {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create ledger --size 2MiB").ok();
     fill(&cluster.client(0).volume("ledger").unwrap(), BLOCKS, 0, Placement::Uncached);
-    let lines = include_str!("../../docs/staging.md").lines();
+    // `tests/postgres` has that section's.
+    let sections = include_str!("../../docs/staging.md").split("\n## ");
+    let lines = sections.filter(|it| !it.starts_with("PostgreSQL")).flat_map(str::lines);
     lines.filter_map(|it| it.strip_prefix("onecopy ")).for_each(|it| _ = cluster.onecopy(it).ok());
     assert_eq!(crate::listed(&cluster), []);
     expect(&cluster, "staging", BLOCKS, 0);
