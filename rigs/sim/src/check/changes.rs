@@ -16,8 +16,9 @@ impl Sim {
     pub(crate) fn check_changes(&mut self) -> Verdict {
         for (volume, shard, since) in self.operators.pictures.usable_cuts() {
             let Some(listed) = self.list_changes(volume, shard, since) else { continue };
-            let is_its =
-                |addr: BlockAddr| addr.volume() == volume && self.map().locate(addr).shard == shard;
+            let is_its = |addr: BlockAddr| {
+                addr.volume() == volume && self.world.sharding.shard_of(addr) == shard
+            };
             let mut changed = self.operators.pictures.seen_above(since).filter(|&it| is_its(it));
             let missed = changed.find(|it| !listed.contains(it));
             ensure(missed.is_none(), Promise::OneMoment, || {
