@@ -43,3 +43,18 @@ A writer that polls takes as much for less, so it stays out.
 
 We took a lane's [rests](polling.md) to be enough. But they let a third of the time go to long yields before they begin. That suits a lane, for which polling halves the wait. A coordinator gains a few percent, and each long yield holds up every write.
 With a busy loop on each of four cores, writes took 28% longer. With the longer rest they took 2% longer and 1% less, in two runs.
+
+## Whole runs
+
+86b64431 and 4eef5c83 then took turns under `goal twelfth --ram 16MiB --duration 2s`, as `quick` builds on 32 cores of an EPYC. The second also has [the lower limit on overlap](commits-in-flight.md#the-limit-and-what-a-hit-pays). Cells are three runs, in µs.
+
+| | a write's p50, before | after | a hit's p50, before | after |
+|---|---|---|---|---|
+| flushes of 20 µs | 772, 814, 749 | 659, 676, 763 | 60, 62, 59 | 59, 61, 73 |
+| of 500 µs | 1,896, 1,919, 2,032 | 1,900, 1,995, 2,033 | 57, 57, 66 | 61, 80, 77 |
+| the same under `hot-block` | 1,914, 1,911, 2,076 | 1,825, 1,814, 1,944 | 54, 60, 76 | 51, 51, 70 |
+| the shared disk | 2,298, 2,380, 3,807 | 3,066, 2,509, 2,941 | 53, 60, 76 | 61, 62, 73 |
+| `shared-index`, which has no writes | | | 40, 44, 60 | 43, 40, 59 |
+
+The last row runs the same code in both, and spreads by half. So **whole runs confirm only the gain with short flushes,** in two rounds of three.
+With flushes of 500 µs a hit was slower in all three under `larkspur`, and quicker in all three under `hot-block`. The shared disk was slower in two. The smaller gains rest on the slices alone.
