@@ -10,7 +10,8 @@ use onecopy_client::{
 };
 use onecopy_cluster::ClusterFile;
 use onecopy_inspect::Lister;
-use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
+use onecopy_wire::inspect::PAGE;
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, ZERO_BLOCK};
 use serde_json::Value;
 
 use crate::common::{
@@ -315,4 +316,19 @@ fn a_clones_credential_reads_what_it_inherits_and_nothing_else_of_its_parents_vo
         call.command.env("ONECOPY_CREDENTIAL", path);
         call.fails("use an administrator's");
     }
+}
+
+#[test]
+fn a_clones_credential_lists_more_inherited_blocks_of_a_shard_than_a_page_holds() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create origin --size 1TiB").ok();
+    let origin = cluster.client(0).volume("origin").unwrap();
+    let map = onecopy_cluster::Control::new(cluster.file()).map().unwrap();
+    let is_in_first = |&it: &u64| map.locate(BlockAddr::new(origin.id(), it)).shard.0 == 0;
+    let (blocks, bytes) = ((0..).filter(is_in_first).take(PAGE + 1), pattern(0, 0));
+    origin.write_many(blocks.map(|it| (it, &bytes[..])), Placement::Uncached).unwrap();
+    cluster.onecopy("snapshot create origin@a").ok();
+    cluster.onecopy("volume clone origin@a db").ok();
+    let export = cluster.as_reader("volume export db").arg(cluster.dir().join("backup"));
+    assert_eq!(export.json()["data_blocks"], PAGE + 1);
 }

@@ -92,7 +92,10 @@ pub fn may_ask(access: &Access, server: &Server, query: &Query) -> bool {
     let (Query::Stored { volume, after, .. } | Query::Changed { volume, after, .. }) = query else {
         return false;
     };
-    after.is_none_or(|it| it.volume() == *volume)
+    // A clone's pages also end among its ancestors' blocks, and its walk heeds no other id.
+    let has_others =
+        matches!(query, Query::Stored { .. }) && server.volumes().cloned(*volume).is_some();
+    after.is_none_or(|it| it.volume() == *volume || has_others)
         && server.volumes().origin(*volume).is_none_or(|it| access.volumes.contains(&it.name))
 }
 
