@@ -90,6 +90,11 @@ On that host a first write after a snapshot took 1.13, 1.19 and 1.15 times a pla
 | It needs space just when there is none | `on_a_full_disk_a_clone_is_made_…` |
 | It is not rebuilt, or not checked | `clones_outlast_every_disk_…`, `a_lost_block_of_the_parent_…` |
 
+## With backups, rollbacks and a replica
+
+A script drew operations at random on a volume and up to four clones, and kept a model of each: writes and trims over NBD, resizes, snapshots, clones of clones, deletions, killed servers, and rounds to a second cluster.
+Two runs made 14 clones, 12 increments of clones whose chains were imported, 8 rollbacks of clones, 5 flattens and 7 promotions. Four flattens or rollbacks were killed and run again. All 131 exports equalled the model, and both audits were clean.
+
 ## What can follow
 
 A restore cannot open a clone that no list has, since no disk names its root. The marker could hold that.
