@@ -238,3 +238,11 @@ certificate, as its key identifier is the forger's to choose. A process that has
 
 Only the authority's host knows what was issued, and most of that is not in use. Every process has a link to the coordinators, so they list the credentials on their
 links that end. One that has ended cannot finish a handshake, and would vanish from the list just when it matters. So it stays for a day, or until its holder is back on that host.
+
+## A second look at roles and the change
+
+Thirty commands were run as a watcher and as an operator, on a volume with a known secret, a snapshot and a clone. None showed the secret, and each order that was carried out or refused by a process had its line in the access log.
+An operator's `volume create --compression` makes the volume, is refused the compression, and says so. `volume detach` of a volume that is not attached exits 0 for anyone, as it does nothing.
+
+The change of authority was then run under PostgreSQL, with steps repeated and out of order, a credential issued in between, one whose file had been moved away, and one revoked while `revoked.txt` was gone.
+The revoked one was not renewed, and a server and a coordinator restarted afterwards. It found [1570](bugs/1570-three-surprises-in-a-change-of-authority.md). With the file's owner put right, all 73 commits went through.

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use onecopy_auth::{Access, Holder, Pass, Right};
 use onecopy_cluster::{ClusterFile, Control, Role, check_volume_name, parse_time};
 use onecopy_inspect::spread_revocation;
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{Serial, ServerId};
 use serde::Serialize;
 
@@ -182,20 +183,32 @@ fn revoke(file: &ClusterFile, serial: Serial, unlisted: bool, global: &Global) -
     );
     let control = Control::new(file);
     control.revoke(serial)?;
-    await_refusal(file, &control, serial)?;
+    let map = control.map().with_context(|| {
+        format!(
+            "{serial} is revoked, but some processes may still accept it; run this command again"
+        )
+    })?;
+    await_refusal(file, &control, &map, serial)?;
     let Some(pass) = pass else {
         let row = serde_json::json!({ "serial": serial.to_string(), "state": "revoked" });
         return global.print(&row, format!("Revoked {serial}."));
     };
-    global.print(&Row::of(pass, true), format!("Revoked {serial} of {}.", pass.holder))
+    let mut text = format!("Revoked {serial} of {}.", pass.holder);
+    // A change of the authority issues one that nobody has asked for.
+    let others = issued.iter().filter(|it| it.holder.file_name() == pass.holder.file_name());
+    for other in others.filter(|it| !it.has_expired() && !map.revoked.contains(&it.serial)) {
+        text += &format!("\nIts credential {} is still valid.", other.serial);
+    }
+    global.print(&Row::of(pass, true), text)
 }
 
 /// Fails unless every server and coordinator refuses the credential from now on.
-fn await_refusal(file: &ClusterFile, control: &Control, serial: Serial) -> Result<()> {
-    let again = "run this command again";
-    let map = control.map().with_context(|| {
-        format!("{serial} is revoked, but some processes may still accept it; {again}")
-    })?;
+fn await_refusal(
+    file: &ClusterFile,
+    control: &Control,
+    map: &ClusterMap,
+    serial: Serial,
+) -> Result<()> {
     if let Err(cause) = file.list_revocations(&map.revoked) {
         eprintln!("warning: cannot list the revocation in {:?}: {cause}", file.credentials);
     }
@@ -206,12 +219,12 @@ fn await_refusal(file: &ClusterFile, control: &Control, serial: Serial) -> Resul
         own.iter().any(|pass| pass.serial == serial)
             || !own.is_empty() && own.iter().all(|pass| map.revoked.contains(&pass.serial))
     };
-    let left = spread_revocation(&file.as_of(&map), control, serial, is_shut_out);
+    let left = spread_revocation(&file.as_of(map), control, serial, is_shut_out);
     let causes = Vec::from_iter(left.iter().map(|(role, why)| format!("{role} ({why})")));
     ensure!(
         causes.is_empty(),
         "{serial} is revoked, but may still be accepted by {}; the news reaches each by itself \
-         once it is back, so {again} then",
+         once it is back, so run this command again then",
         causes.join(", ")
     );
     Ok(())

@@ -1,6 +1,7 @@
 //! A change of the authority, as the manual has it.
 
 use std::fs;
+use std::os::unix::fs::{MetadataExt, chown};
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread;
 
@@ -61,4 +62,19 @@ fn the_authority_changes_under_load_and_nothing_of_the_old_one_counts() {
     let listed = cluster.onecopy("credential list").json();
     assert_eq!(listed.as_array().unwrap().len(), cluster.processes().len() + 2, "{listed}");
     cluster.onecopy("audit").ok();
+}
+
+#[test]
+fn a_change_of_authority_keeps_files_owners_and_claims_no_more_than_it_has_done() {
+    let cluster = cluster_with_volumes();
+    cluster.onecopy("credential authority retire").fails("authority add` first");
+    let (path, first) = issue(&cluster, "admin leaver");
+    // Only root can give a file away.
+    let _ = chown(&path, Some(65_534), None);
+    let owner = fs::metadata(&path).unwrap().uid();
+    step(&cluster, "add", "trusts is now 2");
+    step(&cluster, "switch", "new connections use credential");
+    assert_eq!(fs::metadata(&path).unwrap().uid(), owner);
+    let answer = cluster.onecopy(&format!("credential revoke {first}")).ok();
+    assert!(answer.contains("is still valid"), "{answer}");
 }

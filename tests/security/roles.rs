@@ -87,6 +87,7 @@ fn a_watcher_only_watches() {
     for line in [
         "volume create new --size 1MiB",
         "volume delete other --yes",
+        "volume flatten db",
         "snapshot create db@one",
         "snapshot delete db@noon --yes",
         "drain 0",

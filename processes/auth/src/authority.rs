@@ -103,17 +103,22 @@ impl Authority {
         Ok(register.passes().filter(|pass| pass.cluster == self.cluster).collect())
     }
 
-    /// The register comes first, so no credential exists that cannot be revoked.
     pub(crate) fn write_credentials(&self, passes: &[Pass]) -> Result<(), CredentialError> {
+        self.write_owned(&Vec::from_iter(passes.iter().map(|it| (it.clone(), self.owner))))
+    }
+
+    /// Each with its file's owner. The register comes first, so no credential exists that cannot be
+    /// revoked.
+    pub(crate) fn write_owned(&self, passes: &[(Pass, u32)]) -> Result<(), CredentialError> {
         let _lock = self.lock()?;
         let trusted = self.trusted()?;
-        let signed = Vec::from_iter(passes.iter().map(|pass| self.sign(pass)));
+        let signed = Vec::from_iter(passes.iter().map(|(pass, _)| self.sign(pass)));
         let mut register = Register::read(&self.dir)?;
         signed.iter().for_each(|(certificate, _)| register.add(certificate));
         register.save(&self.dir, self.owner)?;
-        passes.iter().zip(signed).try_for_each(|(pass, (certificate, key))| {
+        passes.iter().zip(signed).try_for_each(|((pass, owner), (certificate, key))| {
             let text = certificate + &trusted + &key.serialize_pem();
-            write_private(&self.dir.join(pass.holder.file_name()), &text, Some(self.owner))
+            write_private(&self.dir.join(pass.holder.file_name()), &text, Some(*owner))
         })
     }
 

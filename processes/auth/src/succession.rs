@@ -77,7 +77,7 @@ impl Succession {
         let new = Self(Authority::open(dir, *cluster)?);
         held.retain(|it| !revoked.contains(&it.pass.serial));
         let old = held.iter().filter(|it| !register::is_signed_by(new.root(), &it.text));
-        new.0.write_credentials(&Vec::from_iter(old.map(|it| it.pass.renewed())))?;
+        new.0.write_owned(&Vec::from_iter(old.map(|it| (it.pass.renewed(), it.owner))))?;
         new.files(held)
     }
 
@@ -85,6 +85,10 @@ impl Succession {
     pub fn retire(self, revoked: &BTreeSet<Serial>) -> Result<Files, CredentialError> {
         let Self(new @ Authority { dir, owner, .. }) = &self;
         let _lock = new.lock()?;
+        // Its last act is to remove that file. Without one, it would retire nothing.
+        if !self.has(BOTH_FILE) {
+            return Err(CredentialError::StepNotDue("add"));
+        }
         let is_new = |it: &Held| register::is_signed_by(self.root(), &it.text);
         let left = Vec::from_iter(self.held()?.into_iter().filter(|it| !is_new(it)));
         let is_valid = |it: &Held| !it.pass.has_expired() && !revoked.contains(&it.pass.serial);
@@ -100,10 +104,8 @@ impl Succession {
         register.keep_only(self.root());
         register.save(dir, *owner)?;
         let files = self.have_all_trust(&new.issuer.pem())?;
-        if self.has(BOTH_FILE) {
-            let path = dir.join(BOTH_FILE);
-            fs::remove_file(&path).map_err(|cause| CredentialError::Write { path, cause })?;
-        }
+        let path = dir.join(BOTH_FILE);
+        fs::remove_file(&path).map_err(|cause| CredentialError::Write { path, cause })?;
         Ok(files)
     }
 
