@@ -4,7 +4,7 @@
 
 Beside a heavy volume, a light one's p99 should stay within 3 times its own, for reads and writes. After [light links went first](bugs/721-light-links-first.md) it grew four to ten times, and beside a flood of writes its median grew ten times.
 
-**The goal is met in the median beside a scan and RAM hits, and for reads beside a bulk load. Writes miss it there, and so do those beside a flood that fills slow disks.**
+**The goal is met beside RAM hits, and for reads beside a scan. It is missed for writes beside a scan, for both beside a bulk load, and for writes beside a flood that fills slow disks.**
 
 ## At a full core
 
@@ -28,7 +28,15 @@ Beside a heavy volume, a light one's p99 should stay within 3 times its own, for
 | writes | 9.5, 10.7, 12.0 | 6.3, 8.5, 6.3 | 3.4, 1.6, 2.5 | 2.5, 3.4, 2.2 |
 | its thousands a second | 355, 392, 376 | 328, 354, 419 | 335, 360, 361 | 362, 391, 427 |
 
-Four clusters ran at once, and a p99 of writes rests on ten of them. The third column's calm reads were twice as slow in some runs, which flatters it.
+With the factor of 4 that stayed, three later runs gave:
+
+| beside | reads | writes | its thousands a second |
+|---|---|---|---|
+| a bulk load | 3.0, 3.8, 2.8 | 3.6, 4.8, 3.8 | 52, 52, 62 |
+| a scan | 2.4, 2.1, 2.7 | 2.4, 4.2, 4.0 | 348, 354, 388 |
+| RAM hits | 2.2, 2.4, 1.7 | 2.7, 2.5, 1.9 | 375, 367, 440 |
+
+Three or four clusters ran at once, and a p99 of writes rests on ten writes. The third column's calm reads were twice as slow in some runs, which flatters it.
 
 **Wrong guesses.** We took the putting off for the main cause, but by itself it changed no p99: the scan was not yet seen to be heavy.
 And a shorter queue does little for the tail beside a bulk load. In an earlier turn, with nothing put off:

@@ -42,3 +42,17 @@ Debug builds on four busy cores, with four servers of 256 MiB that were 95% full
 
 The runs above had few shards. With 320, an engine that made 20 calls a second kept 47% of storage RAM. Blocks were offered only in a shard where it had a session, which showed that it had started and knew the term.
 It now names those shards as it renews its attachment, and offers go to that connection. It kept 100%.
+
+## A minute away, at 8 GiB
+
+The goal is that the mean of all reads is within a tenth of calm, 60 s after a primary that was away for 60 s has returned.
+`tests/cases/load/a_primary_comes_back.py` killed one of three servers whose RAM was 90% full, under 42,000 uniform calls a second with 9% writes. It was a `quick` build on an idle EPYC, with tmpfs and flash slowed to 250 µs. Each size ran once.
+
+| mean read, µs | calm | away | back for 0 to 10 s | 15 to 20 | 35 to 40 | 55 to 60 | 60 to 65 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 8 GiB a server | 68 | 142 to 388 | 208 to 295 | 90 | 87 | 82 | 74 |
+| 2 GiB | 97 | 138 to 214 | 103 to 199 | 89 | 76 | 73 | 73 |
+
+So it is at the edge at 8 GiB: 20% over calm just before the minute, and 9% just after. The smaller run's calm mean was disturbed by the larger one's fill, so it shows only the shape.
+
+Nothing was changed. Warming is over in 15 s. We guess that the rest are blocks that the partners' RAM had no room for, or that were not in the last list, and that come from flash once each. The share of RAM hits was not recorded.
