@@ -95,3 +95,31 @@ On cores that were overloaded several times over, twelve lossy spells took 1.1 t
 - Nothing bounds how soon two of a lossy host's connections are late at once. It is only likely.
 - A round trip of 250 to 500 ms comes to count as distance within a minute, and that server is then taken back.
 - Two sightings on crowded cores were not reproduced, and nothing was changed for them: `disk-slow` under load alone, and `link-sick` after nine quick restarts. A lane that is a lease late for its own work still loses its shards.
+
+## An independent test
+
+Four servers and three coordinators ran on hosts that were namespaces, as debug builds. Three nodes made 540 calls a second on 48 or 512 shared blocks, and each run's history was checked for linearizability.
+Each fault came after 7 calm seconds. The machine was heavily loaded, more so for the runs after the change, so the times are rough. **In 29 runs after it, no call failed, no answer was wrong, and every audit was clean.**
+
+| fault | shards moved: before, after | the longest call, s: before, after |
+|---|---|---|
+| A server pauses for 220 ms, four times | not run, no | not run, 0.22 |
+| For 400 or 450 ms | not run, each time | not run, 0.37 |
+| For 500 ms: all processes, or all servers, or the leader's host, and they wake one by one | no, no | 0.6, 0.6 |
+| Each server pauses for 450 ms in turn | no, yes | 0.9, 0.9 |
+| A server is cut off for 200 ms, or the leader's host for 600 | no, no | 1.1, 1.1 |
+| 5% or 15% of all packets are lost | no, no | 0.6, 0.7 |
+| The nodes' host gets a round trip of 600 ms | no, no | 1.8, 1.8 |
+| A server gets one of 300 ms | no, yes | 1.5, 0.37 |
+| Two get one of 900 ms, 4 s apart | yes, yes | 3.7, 3.4 |
+| Every server gets 140 ms more each way | yes, yes | 3.1, 2.5 |
+| The leader turns distant, and its heir is killed at once | no, no | 9.6, 6.4 |
+| A server pauses for 450 ms, and another is then killed for 1 s | yes, yes | **0.46, 2.4** |
+| A primary pauses for 400 or 550 ms, and wakes within its lease beside nodes that reach nobody else | not run, yes | not run, 2.4 |
+
+It showed three things.
+
+- **A short pause now leaves shards with one copy,** until the resync has ended. If that copy's server dies just then, they wait for it, as in the last row but one.
+- **`status` named a distant server `server-silent`,** where the manual said `link-sick`, in each of three runs. Its first verdict is for silence, and it then stays out with no other. The manual now says so.
+- **Sound servers may be judged when a partition heals.** One server was cut off for 2.5 s together with two of the nodes, twice. Up to three were then `link-sick` for some seconds, in 3 of 5 runs, and in 2 of 4 before this change.
+  We take it that those nodes still lag to the others when the server's links are back. That was not traced, and nothing was changed. The longest call took 4.6 s before, and 3.9 after.
