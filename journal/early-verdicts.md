@@ -99,7 +99,7 @@ On cores that were overloaded several times over, twelve lossy spells took 1.1 t
 ## An independent test
 
 Four servers and three coordinators ran on hosts that were namespaces, as debug builds. Three nodes made 540 calls a second on 48 or 512 shared blocks, and each run's history was checked for linearizability.
-Each fault came after 7 calm seconds. The machine was heavily loaded, more so for the runs after the change, so the times are rough. **In 29 runs after it, no call failed, no answer was wrong, and every audit was clean.**
+Each fault came after 7 calm seconds. The machine was heavily loaded, more so for the runs after the change, so the times are rough. **In 31 runs after it, no call failed, no answer was wrong, and every audit was clean.**
 
 | fault | shards moved: before, after | the longest call, s: before, after |
 |---|---|---|
