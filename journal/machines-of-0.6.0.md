@@ -71,6 +71,54 @@ It was not wholly by the manual: up to six domains were restarted with no yes af
 
 So **on sound machines the two fixes gain little**, and most of the difference between the sets is the machines'. At the full load a domain cost exactly its 592 or 608 shards. The run at 25k and the one flat out each had 26 failovers of servers that no fault had hit.
 
-- At the full load the first nine seconds had writes of up to 4.4 s, and four later calm seconds passed 1 s. The start follows a fill at full speed, with cold caches. Its cause was not traced, nor that of the write of 9.7 s flat out.
+- At the full load the first nine seconds had writes of up to 4.4 s, and four later calm seconds passed 1 s. The start follows a fill at full speed, with cold caches. Its cause was not traced, nor that of the write of 9.7 s flat out, which ended with the load. The busiest servers' machines were 94% to 98% busy in both.
 - 250 nodes, five on a machine, asked for 280,000 and got 183,000. Their machines were 82% busy, and had 37,000 packets a second for two thirds of the reads that had cost 50 nodes 24,000.
   The run's own news of writes also took 130 MB a second from the conducting machine, so the rig may be part of that limit. 1,000 machines would tell, and were not borrowed.
+
+## Larkspur's shape, at 774f9c92
+
+The [manual](../docs/scale.md#larkspurs-shape) has the three runs with faults, which were all that were made. The 36 servers were the least starved of 42 machines, and the nodes and coordinators were not chosen.
+
+Last time each node had the same part of the rate, and two could not carry it. `bench --share` now takes each node's part from its own rate in the warm-up. **That fits a slow machine, but not one that changes.**
+
+| run | a node's share of time lost to its host: in the warm-up | later | the nodes' longest lateness |
+|--:|---|---|--:|
+| 1 | 3% and 1% | 34% and 21%, around the leader's kill | 3.3 s |
+| 2 | | | 0.35 s |
+| 3 | 1% to 5%; 7% to 17% | 41% to 48% for 90 s; up to 53% | 17 s |
+
+In run 3 the waits grew before the first fault, and in run 1 from the leader's kill on. Most of each was lateness, in which the call had not been made yet. `bench` does not report by node, so that those were the nodes that fell behind is inferred.
+The same kill of the leader cost 0.33 s in run 2. A lower share would have passed, and was not tried, as the goal names 80%.
+
+Nothing was lost as far as `bench` sees: every answer was checked against the writes before it, and the audit compared all mirrors. No final pass read every block.
+
+### Writes, beside 0.5.0
+
+Two clusters stood on the same machines, and took the load in turn. Cells are the three runs. 0.5.0 was a release build without LTO, and this one `quick`.
+
+| load | | 0.5.0 | 774f9c92 |
+|---|---|---|---|
+| `write-heavy --nodes 1 --depth 1`, about 230 writes a run | a write's median, ms | 9.1, 10.9, 8.3 | 7.7, 8.5, 9.0 |
+| `--rate 100k` | the same | 15.4, 11.7, 14.3 | 14.7, 14.0, 11.5 |
+| `--depth 1024` | the same | 26, 30, 28 | 39, 34, 38 |
+| | thousands of writes a second | 26, 36, 35 | 41, 35, 40 |
+| | thousands of reads a second | 241, 329, 320 | 359, 325, 362 |
+
+**No gain in a write's wait shows above this network's noise.** Flat out, more is done and each write waits longer.
+A lone write spent 5.1 to 7.6 ms on the way to both disks, 2.1 to 2.6 ms more at the witness, and 2.0 to 2.7 in transit. A flush took 0.26 ms and a hit 2 ms, so it is nearly all round trips through the tunnel.
+
+One server was put out twice with no fault, under a fill and flat out, and was back within 15 s. The longest call in the second case took 1.9 s. 0.5.0 put none out in its turns. Both times its host had withheld 55% to 76% of its time for some seconds.
+
+## The bounds that were set for one machine
+
+| bound | at ba548355 |
+|---|---|
+| Under 14,000 packets a second at a coordinator of 750 servers | They do not fit on one machine. On 131 it holds when calm, up to 42,000 writes a second, but not in a failover's first seconds |
+| A full link brings no election or failed call | Holds. 48 servers on 1,200 packets a second had a longest call of 0.18 s, and of 7.5 s with no gatherers |
+| A lost gatherer holds no call for 2 s | Holds: 0.6 to 1.6 s on crowded cores |
+| A server's memory keeps its bound | Holds: 191 MiB of 196 under 300 nodes. 1,000 nodes and an idle one's 9 KiB were [measured before](one-bound-on-memory.md) |
+| All servers restart under 300 nodes with no failed call | Held twice, with calls of 21 s and, at 78bc25d0, of 12 s. Before those its set-up had failed once, on cores that other tests shared. 500 nodes were not tried again |
+
+## Not shown
+
+The runs of 750 servers came before the verdicts on sudden silence, which might put starved servers out more often. No node was failed. The upgrade was tried only on starved machines.
