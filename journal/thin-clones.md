@@ -95,6 +95,25 @@ On that host a first write after a snapshot took 1.13, 1.19 and 1.15 times a pla
 A script drew operations at random on a volume and up to four clones, and kept a model of each: writes and trims over NBD, resizes, snapshots, clones of clones, deletions, killed servers, and rounds to a second cluster.
 Two runs made 14 clones, 12 increments of clones whose chains were imported, 8 rollbacks of clones, 5 flattens and 7 promotions. Four flattens or rollbacks were killed and run again. All 131 exports equalled the model, and both audits were clean.
 
+## Tried against it
+
+A second tester ran random commands on up to six related volumes and nine snapshots, each volume behind two NBD gateways with small caches, and compared every read with a model.
+The commands were writes, zeros, snapshots, clones, resizes, rollbacks, deletions, increments, and flattens under writes, which were first killed.
+
+| faults | clones | flattens | rollbacks | whole images compared |
+|---|--:|--:|--:|--:|
+| 35 kills, 9 of them with an emptied directory, and 13 freezes | 19 | 11 | 25 | 178 |
+| with a disk tier: 40 kills, 18 freezes and a drain | 23 | 15 | 27 | 201 |
+
+No block was wrong, and both audits were clean. These held too:
+
+- A lost inherited block stayed lost through a trim, an export, a snapshot and a rollback, and kept a flatten from ending.
+- A clone was replicated to a volume of the same id in another cluster, and back.
+- Under pgbench at scale 20, with a node's credential, a clone became a standby and another a separate instance, which was cloned in turn. The first two were flattened as they ran, and their parent deleted.
+  All had balanced books and a clean `pg_amcheck`, and only the original wrote to the archive.
+
+One thing failed: [a node's credential could not list a large clone](bugs/1550-a-large-clone-could-not-be-listed.md). Such a listing's cursor also tells its holder of one block number in 1,024 that the parent's volume has written.
+
 ## What can follow
 
 A restore cannot open a clone that no list has, since no disk names its root. The marker could hold that.
