@@ -58,3 +58,17 @@ With a busy loop on each of four cores, writes took 28% longer. With the longer 
 
 The last row runs the same code in both, and spreads by half. So **whole runs confirm only the gain with short flushes,** in two rounds of three.
 With flushes of 500 µs a hit was slower in all three under `larkspur`, and quicker in all three under `hot-block`. The shared disk was slower in two. The smaller gains rest on the slices alone.
+
+## Tested apart from its author
+
+Reading the code found no way to lose or reorder a note: a poll ends in the same round as a sleep does, and an empty one only reads its last sources again.
+Debug builds of three servers and three coordinators then ran on two shared cores, while two nodes read and wrote the same 64 blocks. Every 1.5 to 3 s a random coordinator was killed, frozen for 1.5 s or stopped, in turn.
+
+| `poll` | flushes | faults | calls | the longest |
+|---|---|--:|--:|--:|
+| 500 µs | tmpfs | 14 | 10,658 | 0.03 s |
+| 500 µs | 2 ms | 14 | 10,457 | 0.08 s |
+| 5 s | tmpfs | 7 | 7,078 | 0.05 s |
+
+Each history was linearizable, no call failed, and each audit was clean. Every stop took 0.1 s at most, and 6 s after the load a coordinator used 2% of a core.
+On cores so crowded a coordinator may often have rested, and how much it polled was not measured. The lower limit on overlap was only read: it changes when commits overlap, and not how.

@@ -36,7 +36,7 @@ So the harm grows with the length of the freeze, and a shorter one is the mend. 
 | A pause of the leader | A probe is as late as a later one that others have answered. | A clock would count the leader's own pause. |
 | The proof that a majority hears the leader | It is asked for at once. | Its usual gap of 200 ms would have been most of the gain. |
 
-The price is that a single pause of 0.25 to 0.75 s, after 5 s without one, may now cost a failover and a resync. Callers wait no longer for that than for the pause. Reading through the mirror was weighed and not built: a caller soon sticks at a write, and engines could not use it.
+The price is that a single pause of 0.25 to 0.75 s, after 5 s without one, may now cost a failover and a resync. The library's callers wait no longer for that than for the pause, but an attached engine then waits out a lease, about 1.2 s. Reading through the mirror was weighed and not built: a caller soon sticks at a write, and engines could not use it.
 
 Flat out on 36 servers, with one after another paused for 150 ms every 0.65 s, neither build had a failover in three runs of 12 s. Flat-out lanes are not at ease, so they have no early verdict anyway.
 Those runs carried 453,000, 456,000 and 477,000 reads a second, against 482,000, 475,000 and 485,000 before. The newer build had other changes too, and the cause was not traced.
