@@ -64,3 +64,15 @@ In the end both audits were clean, and the only snapshot was the replica's.
 | A resize breaks a revert or a remote copy | `it_brings_back_the_size_and_the_holes_…`, `a_replica_follows_resizes_…` |
 | A revert leaves grants and attachments alive | `one_that_is_killed_bars_everyone_…` |
 | A full target | `a_wrong_target_or_credential_and_a_full_target_…` |
+
+## An independent test
+
+It ran on real processes, and its author had written none of this. It found no loss and no wrong answer.
+
+| tried | result |
+|---|---|
+| Random writes, resizes, snapshots, rollbacks, increments, rounds and changes of site, with some commands killed, against an exact model. Three of four runs were on a clone | Every import, promotion, rollback and `diverged` snapshot equalled the model, in about 170 steps. |
+| An increment, a round and a rollback, while a write waited for a frozen holder | The write was in the chain, and the rollback undid it. The holder woke to the right bytes. |
+| A rollback killed while `--every` ran | Rounds failed until it was finished. Reads, exports, snapshots and deletions were refused meanwhile, as reads, exports, snapshots and resizes are of a replica. |
+| Both of the replica's copies of a block rot | **Rounds do not mend it,** though the source has it and `lost-blocks` lists it, and a promotion exits 0. `--full` mends it. The manual now says so. A round could add the replica's lost blocks to those that it sends, which was not built. |
+| A rollback over a lost block that had not changed | It exits 0, where the manual said 1. The manual was corrected. |
