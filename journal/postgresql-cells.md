@@ -18,7 +18,7 @@ They lie in unused blocks of each group's first extent. One is written before it
 Only once there are as many forks as a sixteenth of the volume has extents. Cells for every fork would have been a line shorter. But a volume with room to spare gains nothing from them,
 and this way it keeps long runs for read-ahead, and a layout that 0.5.0 opens. At 1 TiB that is the first 65,536 forks.
 
-A split extent is a kind of entry that 0.4.0 and 0.5.0 refuse while they load the table, before any write. None is made until the cluster has version 7.
+A split extent is a kind of entry that 0.4.0 and 0.5.0 refuse while they load the table, before any write. The agent from before this change refused an imported volume that had them. None is made until the cluster has version 7.
 
 ## Figures
 

@@ -87,6 +87,15 @@ These held too: a separate instance from a standby's snapshot with a prepared tr
 Read, and not run: a volume that began as a clone stays one for `rebuild`. If it is later a replica and is promoted, its instance last ran elsewhere, so the default is to make it separate, which drops its slots.
 The map cannot tell that from a clone of a replica that was rolled back, for which the default is right. The manual now says to name the role.
 
+### Figures
+
+From `snapshot create` to the first answer, in single runs of a debug build, with no WAL to replay:
+
+| the table | a standby | a separate instance |
+|---|--:|--:|
+| 7 MiB | 3.3 s | 6.2 s |
+| 789 MiB | 3.0 s | 6.0 s |
+
 ## Fifty snapshots
 
 `POSTGRES_SNAPSHOTS=50` was run once, with cells in use. It took 50 snapshots under pgbench, while servers were killed and restarted in turn. Each was exported, imported and rebuilt,

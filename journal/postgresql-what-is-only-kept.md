@@ -2,6 +2,7 @@
 
 A slot that nobody reads keeps WAL, and a logical one keeps snapshots' files too. On files that costs space alone. On a volume it cost each start ([1206](bugs/1206-a-start-read-all-kept-wal.md)) and each slot's save
 ([1207](bugs/1207-a-logical-slots-backlog-cost-its-square.md)), and once the disks were full nothing could free it ([1205](bugs/1205-a-slot-that-filled-the-disks.md)). None of the three fixes changes what 0.5.0 reads.
+On a cluster of 0.5.0, an instance with two logical slots went back to the agent from before these fixes, and forward again. Both slots gave every row.
 
 ## A start
 

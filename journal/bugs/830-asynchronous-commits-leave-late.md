@@ -7,3 +7,12 @@
   0.03 s old.
 - **Test.** `tests/cases/run 830`.
 - **Cost.** Up to 20 groups a second under such commits.
+
+## One late round
+
+In a full run of the tests, one of the case's ten rounds lost commits that were 1.01 s old. The others had at most 0.03 s, and no log was kept. **The cause is not proven.**
+The case needs WAL to be stored within 0.2 s, so one slow flush of the disk that all tests share fails it. That also holds the WAL writer, in its local flush.
+Nothing that the shipper does had changed but one more checksum, and this volume is too large for cells. A needless failover would also take about that long, and is not ruled out.
+
+Forty more rounds had at most 0.05 s, twenty of them on tmpfs. Beside thirty of them, the slowest of 5,910 flushes took 0.17 s.
+The case now runs on tmpfs with the same limit, so another failure cannot be the disk's.
