@@ -56,6 +56,8 @@ One NBD writer made numbered writes, a quarter of them zeros, so that any right 
 24 chains of increments were imported, 8 replicas promoted and brought back, and 6 volumes rolled back. Each had a whole moment, no older than its last command's start. No command that was left alone failed.
 In the end both audits were clean, and the only snapshot was the replica's.
 
+Each cluster was also put back to an older copy of all its directories, once and by hand. At the source, the next increment and the next round were refused until `--full`. At the replica, the next round made up for it.
+
 ## What other systems got wrong
 
 | failure | test in `tests/snapshots` |
