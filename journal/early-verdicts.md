@@ -39,7 +39,10 @@ So the harm grows with the length of the freeze, and a shorter one is the mend. 
 The price is that a single pause of 0.25 to 0.75 s, after 5 s without one, may now cost a failover and a resync. The library's callers wait no longer for that than for the pause, but an attached engine then waits out a lease, about 1.2 s. Reading through the mirror was weighed and not built: a caller soon sticks at a write, and engines could not use it.
 
 Flat out on 36 servers, with one after another paused for 150 ms every 0.65 s, neither build had a failover in three runs of 12 s. Flat-out lanes are not at ease, so they have no early verdict anyway.
-Those runs carried 453,000, 456,000 and 477,000 reads a second, against 482,000, 475,000 and 485,000 before. The newer build had other changes too, and the cause was not traced.
+Those runs carried 453,000, 456,000 and 477,000 reads a second, against 482,000, 475,000 and 485,000 before. The newer build had other changes too.
+With only this change between the builds, it was 393,000, 429,000 and 427,000 against 430,000, 465,000 and 507,000, on a host that withheld up to 2% of the CPU. So it was slower in six pairs of six, though it adds no work to a call. **That was not traced,** and no run without pauses was made.
+
+At 280,000 reads a second, where the early verdict is live, three runs of 35 s with those pauses had no failover either. Nor had ten minutes flat out, with three servers and a node of a debug build on one crowded core.
 
 An attached engine waits out its lease whatever the verdict. Under `pgbench` at 100 transactions a second, with one of four servers frozen, the longest took 1.22, 1.21 and 1.17 s before this change.
 
