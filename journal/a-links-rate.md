@@ -28,6 +28,8 @@ One server of four at 50 Mbit/s, under three nodes with 1,024 calls open each, h
 **Taking it back.** A resync of few blocks ended before its link showed anything, and a newcomer that trails slows the writers until it looks quick enough.
 So a server that was out follows for 1.5 s before it is proposed, and is dropped at the first queue that its partner's traffic outruns. It needs no verdict then, and it returns when the load falls or the link mends.
 At first that held for every server that had been out, and even while it still was. One late heartbeat in five seconds then kept it out, which a busy host did for a minute.
+Then it held only after a verdict of narrowness. But such a link can be put out for its delay first, as it was in 8 of 20 seeds of `a_server_that_was_dropped_for_its_narrow_link_holds_up_no_more_writes`, and its resync then held writers up again.
+So it now also holds for any server that was out, while a line of writes is refused for its trail. That test then passed in 39 seeds of 40; the other was not traced. Asking whether the link's own buffer is full changed nothing, as the trail's limit comes first. The trail alone, or with any one refusal, kept a server out for a hiccup in 2 seeds of 40.
 
 **Result.** In that case the longest call took 1.9, 2.0 and 2.1 s, with a debug build on eight cores of a busy host.
 

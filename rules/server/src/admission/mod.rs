@@ -160,6 +160,11 @@ impl Admission {
         self.pools.iter().any(Pool::is_rationed)
     }
 
+    /// Whether a write has just been refused for want of room, and many more wait behind it.
+    pub fn holds_a_writer(&self, now: Time) -> bool {
+        self.pools[Direction::Out as usize].holds_any(now)
+    }
+
     /// For the lanes that share its disk.
     pub fn loads(&self) -> [LaneLoad; 2] {
         self.pools.each_ref().map(Pool::load)

@@ -176,6 +176,10 @@ impl Pool {
         self.news.extend(flow.change_to(now, credit, true).map(|it| (key, it)));
     }
 
+    pub fn holds_any(&self, now: Time) -> bool {
+        self.flows.values().any(|flow| now < flow.held_until && flow.demand() > LIGHT)
+    }
+
     /// `has_other_user` says whether any volume besides the given ones is in use.
     pub fn tick(
         &mut self,

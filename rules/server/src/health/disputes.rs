@@ -77,7 +77,9 @@ impl Shards {
             && cx.host.health.at_ease_for(cx.now) > lag;
         let narrow =
             queued_traffic(link).filter(|_| may_accuse && link.health.has_standing_queue());
-        let is_outpaced = cx.is_outpaced(link);
+        // A narrow link may have been put out for its delay, but so may one that now only hiccups.
+        let is_outpaced =
+            cx.is_outpaced(link) && (link.health.was_narrow || self.is_held_up_by(cx, peer));
         let shortfall = cx.lasting_shortfall(peer).filter(|_| may_accuse);
         // One that only mirrors needs no node.
         let is_missed = may_accuse
@@ -116,6 +118,12 @@ impl Shards {
             shortfall,
             narrow,
         })
+    }
+
+    /// Whether some shard refuses writes, as that server is catching up and trails too far.
+    fn is_held_up_by(&self, cx: &Cx<'_>, peer: ServerLane) -> bool {
+        let mut primaries = self.by_id.active().filter_map(|shard| shard.primary());
+        primaries.any(|it| it.log.is_held_up_by(cx, peer.server))
     }
 
     fn is_led_from(&self, cx: &Cx<'_>, peer: ServerLane) -> bool {

@@ -69,8 +69,7 @@ impl Cx<'_> {
     pub(super) fn is_outpaced(&self, link: &Partner) -> bool {
         let is_less =
             |far: Traffic| self.host.traffic().is_some_and(|it| far.rate() < it.rate() / 2);
-        link.health.was_narrow
-            && !link.health.is_out(self.now)
+        !link.health.is_out(self.now)
             && link.health.is_on_probation(self.now)
             && link.health.queue() > PROMPT
             && queued_traffic(link).is_some_and(is_less)

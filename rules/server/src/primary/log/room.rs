@@ -5,6 +5,8 @@ use onecopy_protocol::versions;
 use onecopy_wire::BlockAddr;
 use onecopy_wire::session::Failure;
 
+use onecopy_wire::ServerId;
+
 use super::Log;
 use super::follower::Follower;
 use crate::lane::host::Cx;
@@ -49,6 +51,13 @@ impl Log {
         let link = |it: &Follower| cx.host.partners.lanes.locate(it.member.server, self.shard);
         let mut takers = self.followers.iter().filter(|it| it.takes_writes());
         takers.any(|it| self.trails_far(cx, it) || cx.net.is_backed_up(link(it)))
+    }
+
+    /// Whether writes are being refused, while this server is a newcomer that trails far behind.
+    pub fn is_held_up_by(&self, cx: &Cx<'_>, server: ServerId) -> bool {
+        let mut takers = self.followers.iter().filter(|it| it.takes_writes());
+        takers.any(|it| it.member.server == server && self.trails_far(cx, it))
+            && cx.host.admission.holds_a_writer(cx.now)
     }
 
     /// No commit waits for a newcomer, so credit does not bound what is on its way there.
