@@ -41,12 +41,19 @@ pub struct Run {
     pub mark: Option<Version>,
     /// The checksum of each file of settings, when it was last the same here and on the volume.
     pub settings: BTreeMap<String, u64>,
-    /// How often the volume had been rolled back when the directory first had it.
-    #[serde(default)]
+    /// How often the volume had been rolled back when the directory first had it. Since version 7.
+    #[serde(skip)]
     pub rollbacks: u64,
     /// Whether the volume has taken the directory's place.
     #[serde(skip)]
     pub is_converted: bool,
+}
+
+/// A further field of the file. 0.5.0 passes over it, and does not write it.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct History {
+    rollbacks: u64,
 }
 
 /// The file's further fields. 0.4.0 passes over them, and writes none.
@@ -91,7 +98,8 @@ impl Run {
                     || format!("{name} is damaged; make a new directory with {}", super::REBUILD);
                 let run = serde_json::from_slice(&text).with_context(damaged)?;
                 let progress = serde_json::from_slice(&text).with_context(damaged)?;
-                return Ok(Some((Self { is_converted: name == FILE, ..run }, progress)));
+                let History { rollbacks } = serde_json::from_slice(&text).with_context(damaged)?;
+                return Ok(Some((Self { is_converted: name == FILE, rollbacks, ..run }, progress)));
             }
         }
         Ok(None)
@@ -105,7 +113,7 @@ impl Run {
         let name = if self.is_converted { FILE } else { DRAFT };
         let mut fields = serde_json::to_value(self).expect("it has a JSON form");
         (fields["redo"], fields["losses"]) = (json!(redo), json!(losses));
-        fields["builder"] = json!(builder);
+        (fields["builder"], fields["rollbacks"]) = (json!(builder), json!(self.rollbacks));
         replace(name, format!("{fields:#}\n").as_bytes()).context(name)?;
         if self.is_converted {
             unless_missing(fs::remove_file(DRAFT)).context(DRAFT)?;
