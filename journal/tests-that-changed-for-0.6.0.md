@@ -84,3 +84,21 @@ This reader wrote none of these either.
 | `sqlite/transfers.rs`, `history/upgrades.rs`, `stored_data.rs` | They only gained tests. |
 | `damage/upgrade.rs` | As strict. One function has a new name. |
 | The new `#[ignore]`s in `sqlite/redo.rs` and `postgres/snapshots.rs` | They need other programs, and the full run has them. Those of `snapshots/timings.rs` are measurements. |
+
+## With clones, backups, roles and the early verdicts
+
+Each reader had written none of what they read.
+
+| test | verdict |
+|---|---|
+| The tests of an export that a write overtakes | As strict. They use a read-only credential, which takes no snapshot. |
+| `postgres/space.rs` | **Weaker.** `DROP DATABASE` must free the database's size, and no longer 1 MiB a fork. The two tests of a full volume run only without cells. |
+| `pg_truncate_fails_on_a_full_volume.py` | The same assertions, with more ballast. |
+| Two of the simulator's `bad_links` | As strict. Their proof of `LatePartnerFails` runs without the new rule, which catches the same fault. |
+| The audit's mirrors that differ | As strict, over three scans in place of two. |
+| The simulator's checks of durability and history | They pass over a clone's inherited version, and over no other. |
+| `snapshots/timings.rs` | **Looser:** it takes a read-ahead for a flash read. It is a measurement. |
+| 830's case | It had moved to tmpfs, which was weaker, and is back on a disk. |
+| The tests of 416, 1079 and 1093 | Stricter. |
+
+Nobody else has read the choice of pages in `a_restore_takes_the_blocks_that_only_a_third_holder_has`, or verified the additions to `chaos --mixed`.

@@ -69,3 +69,4 @@ No answer is wrong.
 - **Many shards on a server that is short of CPU** [once made calls wait 20 s](../promise-check-10.md#what-broke). Three repeats since the fix of 909 have not.
 - **Servers whose hosts withhold a third or more of their CPU time** are [put out again and again](../machines-of-0.6.0.md#the-first-set), which leaves their shards with one copy.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
+- **When a partition that held nodes too heals,** sound servers [may be `link-sick`](../early-verdicts.md#an-independent-test) for some seconds.
