@@ -6,8 +6,8 @@ An entry describes the code of its day, and a later one may replace it. The [man
 Start with [the witness](leaderless-witness.md), [the replacement policy](replacement-policy.md), [the health model](one-health-model.md) and [why datagrams lost](datagrams.md).
 
 [bugs/](bugs) has an entry for each bug, under its number. "Case N" is the script that staged bug N, and those of open bugs are in `tests/cases`.
-The [last promise check](promise-check-13.md) has a verdict on each promise.
-The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promise-check-3.md), [4](promise-check-4.md), [5](promise-check-5.md), [6](promise-check-6.md), [7](promise-check-7.md), [8](promise-check-8.md), [9](promise-check-9.md), [10](promise-check-10.md), [11](promise-check-11.md), [12](promise-check-12.md).
+The [last promise check](promise-check-15.md) has a verdict on each promise.
+The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promise-check-3.md), [4](promise-check-4.md), [5](promise-check-5.md), [6](promise-check-6.md), [7](promise-check-7.md), [8](promise-check-8.md), [9](promise-check-9.md), [10](promise-check-10.md), [11](promise-check-11.md), [12](promise-check-12.md), [13](promise-check-13.md), [14](promise-check-14.md).
 
 ## What is cached, and where
 
@@ -61,6 +61,8 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 
 ## The wait for a miss
 
+- [Where the time goes](where-the-time-goes.md)
+- [The peak on one machine, and its limits](the-peak-and-its-limits.md)
 - [What a read costs beside its messages](own-cost-of-a-read.md)
 - [What a RAM hit costs its server](ram-hits.md)
 - [A node's side of a miss](a-nodes-side-of-a-miss.md)
@@ -121,6 +123,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 
 - [One health model](one-health-model.md)
 - [Verdicts before a link has failed](early-verdicts.md)
+- [The goals for a sick server and a neighbour](goals-for-the-slowest-calls.md)
 - [Admission control](admission-control.md)
 - [Where a light volume waited](neighbours.md)
 - [A link's rate](a-links-rate.md)
@@ -195,9 +198,11 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [The Larkspur workload](larkspur-workload.md)
 - [The baseline](baseline.md)
 - [Measuring the speed goals](measuring-the-goals.md)
+- [Every run behind the figures of 0.6.0](figures-of-0.6.0.md)
 - [Every run behind the goals of 0.4.0](figures-of-0.4.0.md)
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [Yardsticks for the write and the miss](yardsticks.md)
+- [The release check of 0.6.0](release-check-of-0.6.0.md)
 
 ## Checking, and the tree
 

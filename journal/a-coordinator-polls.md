@@ -59,7 +59,7 @@ With a busy loop on each of four cores, writes took 28% longer. With the longer 
 The last row runs the same code in both, and spreads by half. So **whole runs confirm only the gain with short flushes,** in two rounds of three.
 With flushes of 500 µs a hit was slower in all three under `larkspur`, and quicker in all three under `hot-block`. The shared disk was slower in two. The smaller gains rest on the slices alone.
 
-## Tested apart from its author
+## An independent test
 
 Reading the code found no way to lose or reorder a note: a poll ends in the same round as a sleep does, and an empty one only reads its last sources again.
 Debug builds of three servers and three coordinators then ran on two shared cores, while two nodes read and wrote the same 64 blocks. Every 1.5 to 3 s a random coordinator was killed, frozen for 1.5 s or stopped, in turn.

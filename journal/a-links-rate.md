@@ -29,7 +29,13 @@ One server of four at 50 Mbit/s, under three nodes with 1,024 calls open each, h
 So a server that was out follows for 1.5 s before it is proposed, and is dropped at the first queue that its partner's traffic outruns. It needs no verdict then, and it returns when the load falls or the link mends.
 At first that held for every server that had been out, and even while it still was. One late heartbeat in five seconds then kept it out, which a busy host did for a minute.
 Then it held only after a verdict of narrowness. But such a link can be put out for its delay first, as it was in 8 of 20 seeds of `a_server_that_was_dropped_for_its_narrow_link_holds_up_no_more_writes`, and its resync then held writers up again.
-So it now also holds for any server that was out, while a line of writes is refused for its trail. That test then passed in 39 seeds of 40; the other was not traced. Asking whether the link's own buffer is full changed nothing, as the trail's limit comes first. The trail alone, or with any one refusal, kept a server out for a hiccup in 2 seeds of 40.
+So it now also holds for any server that was out, while a line of writes is refused for its trail. That test then passed in 39 seeds of 40. Asking whether the link's own buffer is full changed nothing, as the trail's limit comes first. The trail alone, or with any one refusal, kept a server out for a hiccup in 2 seeds of 40.
+
+In the other, seed 19, the rule acts too, but a write takes 312 ms for a limit of 300. The resync filled the link just after a heartbeat had passed, and the next took 266 ms. A lane sees the queue only by that answer, and dropped the server at the tick after it.
+Going by the age of an unanswered heartbeat would gain up to 200 ms. It was not built: only the answer says that the server's own lanes are not the cause, so a pause would again keep a sound server out.
+
+An independent test tried it on real processes, with two servers and 600 calls a second, half of them writes. One server was put out for its lag, after a loss of packets or a freeze, and then had 4 Mbit/s for 25 s.
+It stayed out, and each attempt to take it back held calls for up to 0.5 s. Once the link was mended, the cluster was healthy at our first look, 10 s later. Both histories were linearizable and both audits clean. So were those of three runs whose cores were too crowded for their times to count.
 
 **Result.** In that case the longest call took 1.9, 2.0 and 2.1 s, with a debug build on eight cores of a busy host.
 

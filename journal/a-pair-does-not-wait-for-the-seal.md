@@ -63,7 +63,7 @@ The simulator's disk keeps what it held before its unsealed commit, and a storm'
 ## What a review found
 
 One disk drops acknowledged write 6 over a spoiled block. In the same power cut, the other tears write 7 of that block, which nobody was told of.
-Rule 48 undid nothing beside a disk that is behind the floor. So 7 committed and could not be read, though 6 was intact under it.
+Rule 45 undid nothing beside a disk that is behind the floor. So 7 committed and could not be read, though 6 was intact under it.
 While every write waited for its seal, those two faults cost nothing.
 
 | option | result |

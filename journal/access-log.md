@@ -1,6 +1,6 @@
 # Who did what
 
-In a trial for a payments company, an administrator made, exported and deleted a volume, and no log named them or it. The aim was a line for each
+In a trial of 0.5.0, a volume was made, exported and deleted with an administrator's credential, and no log named either. The aim was a line for each
 command, opening and refusal, that a name cannot forge and a caller cannot flood. [docs/security.md](../docs/security.md#who-did-what) has the result.
 
 ## Who writes it
@@ -35,3 +35,11 @@ In the unit test 100,000 refusals of different names take 165 lines, whose count
 
 A name cannot forge a line of JSON. But the ordinary log shows nodes' labels and peers' reasons, and a line break in one of those could have begun a line with `{`.
 So every message of a service is now made one line where it enters the queue.
+
+## By the manual's own text
+
+A cluster that `init` had laid out ran on three network namespaces, at 701cbfb8. A watcher, an operator and a read-only node each gave 27 commands, and got what the table of roles says. For the first and the last, 11 of those only named a volume that they had not been allowed to make.
+The log named each order, opening and refusal, and showed [1691](bugs/1691-the-access-log-garbled-a-ram-limit.md).
+
+The authority was then changed under `bench` and an NBD gateway, with no wrong answer, no failed call and no wait over 0.2 s. But `bench` could not delete its volume at the end:
+only servers, coordinators and nodes follow their credential's file, and a command may keep the one that it began with. The manual now says so. A thread for that in every command was not built.

@@ -93,5 +93,5 @@ the same seed twice, and moves a server from the second run onto a spare machine
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 30: The leading coordinator lets one process of each server watch the map and propose. When another asks, the holder has 750 ms to answer, and if it does, one of the two exits. One that is alone on a shard stays. Otherwise the earlier stays, unless nodes have reached the later, or only the later may be at the map's address. No follower passes a proposal on, so a server that cannot hear the leader has the lead moved. A server keeps a partner's link while that speaks. A restarted lone member leads only once it has been dialled or its partner is linked, and a primary hands nothing back to a partner that none of its nodes has reached. A primary stops serving if its term is known to have reached a write that it never ordered.
-- Rule 31: A hello in the name of a connected node waits for a roll call on that connection. An answer makes the dialler a copy, which closes unless it is connected to a server with a lower id. Silence for a lease lets it in.
+- Rule 52: The leading coordinator lets one process of each server watch the map and propose. When another asks, the holder has 750 ms to answer, and if it does, one of the two exits. One that is alone on a shard stays. Otherwise the earlier stays, unless nodes have reached the later, or only the later may be at the map's address. No follower passes a proposal on, so a server that cannot hear the leader has the lead moved. A server keeps a partner's link while that speaks. A restarted lone member leads only once it has been dialled or its partner is linked, and a primary hands nothing back to a partner that none of its nodes has reached. A primary stops serving if its term is known to have reached a write that it never ordered.
+- Rule 53: A hello in the name of a connected node waits for a roll call on that connection. An answer makes the dialler a copy, which closes unless it is connected to a server with a lower id. Silence for a lease lets it in.

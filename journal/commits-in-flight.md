@@ -158,7 +158,7 @@ Mapping the heads into memory would save four calls for a write, but only on tmp
 
 ## Tried against it
 
-The [power cuts of a second tester](the-seal-beside-the-witness.md#tried-against-it) lost nothing. FUSE lets one flush of a file run at a time, so there each flush slept first. A tenth of them or so then began beside another, and hundreds as the fourth.
+The [power cuts of an independent test](the-seal-beside-the-witness.md#tried-against-it) lost nothing. FUSE lets one flush of a file run at a time, so there each flush slept first. A tenth of them or so then began beside another, and hundreds as the fourth.
 Sixteen cuts on a nearly full ext4 held as well. Then a single flush went wrong while another was under way:
 
 | it | the server | calls that failed |

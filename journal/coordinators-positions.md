@@ -79,4 +79,4 @@ Twelve new guards each have a case in `sim/witness.rs` that holds on 100 seeds, 
 | The witness's storm, seeds 0 to 699 | just before the merge under bcd71e4b |
 | `history`, `cli_coordinators`, `security` and `stored_data`, 218 tests | b3e78e28 |
 
-Their ignored tests were not run, but for the measurements above. Nobody but its authors has yet tried to break it.
+Their ignored tests were not run, but for the measurements above. It had had no independent test by then.

@@ -182,8 +182,8 @@ very busy machine, where the old one also gave 2,800, so it shows only that the 
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 47: A server that leaves a shard, by a move or by one that is called off, becomes a former holder. The holders then read all their blocks, at the pace of a resync. No server frees the shard until none is damaged or unconfirmed, and neither disk is suspect or being reread. Failing that, the move ends 3 s after that pass, and the former holders keep their copies and are still asked. An entry lists the first three and the last. Once it has left one out, every server that is not absent counts as a former holder, and one that returns or is drained is listed again.
-- Rule 48: After both members have restarted, the one that leads takes its floor (rule 18), reads its writes above the other's position, and undoes the unreadable ones, the last first. Each must be of an unsealed commit, or among writes above the floor that at most one barrier follows and whose commit the disk has not noted. The other disk must be complete, and behind neither the floor nor a version that a node has seen, for which it waits 3.25 s. The block becomes missing at the older version, and the write loses its receipt. The disk first notes which writes it undoes, so that a crash in between leaves the rest as if unsealed. A restarted server that is alone does the same above the floor. A partner whose start left out a spoiled commit counts as having reached the floor, if that commit did. A write that may be from an earlier release is undone only after a `restore` or an accepted loss. A mirror that takes over undoes nothing. It has kept the bytes of the writes above the floor in memory, reads them back, and repairs from memory until it has a mirror.
-- Rule 49: A block from the store's format 1 is **unconfirmed** until a prompt pass finds both copies equal. An unconfirmed copy that differs is damaged, and only a confirmed one repairs it. Until that pass, a read or a resync first compares the block with any other copy in reach. It is served or copied only if a second copy agrees, or the partner's disk shows that the write never reached it and the page does not end in its own CRC. A holder that lacks the block and is offered only one such copy, in three tries, has it barred for `recover`. It waits instead while its own disk reads nothing, or while a move keeps it from asking some holder. It also waits for each silent holder, present or former, until the map has given that one up, as after `declare-lost`.
-- Rule 50: After a failed read a server tries other blocks, or its bookkeeping if none is left. If 24 of its last 32 reads have failed, it hands over what it leads and stays the mirror, until no more than 8 have and its rereading has ended. It still leads a shard that it must copy to a newcomer.
-- Rule 54: A disk keeps the version that a write **replaced**, across restarts too, until it knows that the write has committed. It supplies that version to any repair. Its own reads may use it too, but its own missing version is filled only from another disk, as that frees the kept copy. A mirror learns the committed position from later records and heartbeats. A newcomer trusts it for earlier terms only once its resync has ended, and the writes until then have committed. What is kept of a block that becomes missing stays until the missing version is filled, or a write over it commits.
+- Rule 44: A server that leaves a shard, by a move or by one that is called off, becomes a former holder. The holders then read all their blocks, at the pace of a resync. No server frees the shard until none is damaged or unconfirmed, and neither disk is suspect or being reread. Failing that, the move ends 3 s after that pass, and the former holders keep their copies and are still asked. An entry lists the first three and the last. Once it has left one out, every server that is not absent counts as a former holder, and one that returns or is drained is listed again.
+- Rule 45: After both members have restarted, the one that leads takes its floor (rule 20), reads its writes above the other's position, and undoes the unreadable ones, the last first. Each must be of an unsealed commit, or among writes above the floor that at most one barrier follows and whose commit the disk has not noted. The other disk must be complete, and behind neither the floor nor a version that a node has seen, for which it waits 3.25 s. The block becomes missing at the older version, and the write loses its receipt. The disk first notes which writes it undoes, so that a crash in between leaves the rest as if unsealed. A restarted server that is alone does the same above the floor. A partner whose start left out a spoiled commit counts as having reached the floor, if that commit did. A write that may be from an earlier release is undone only after a `restore` or an accepted loss. A mirror that takes over undoes nothing. It has kept the bytes of the writes above the floor in memory, reads them back, and repairs from memory until it has a mirror.
+- Rule 46: A block from the store's format 1 is **unconfirmed** until a prompt pass finds both copies equal. An unconfirmed copy that differs is damaged, and only a confirmed one repairs it. Until that pass, a read or a resync first compares the block with any other copy in reach. It is served or copied only if a second copy agrees, or the partner's disk shows that the write never reached it and the page does not end in its own CRC. A holder that lacks the block and is offered only one such copy, in three tries, has it barred for `recover`. It waits instead while its own disk reads nothing, or while a move keeps it from asking some holder. It also waits for each silent holder, present or former, until the map has given that one up, as after `declare-lost`.
+- Rule 47: After a failed read a server tries other blocks, or its bookkeeping if none is left. If 24 of its last 32 reads have failed, it hands over what it leads and stays the mirror, until no more than 8 have and its rereading has ended. It still leads a shard that it must copy to a newcomer.
+- Rule 51: A disk keeps the version that a write **replaced**, across restarts too, until it knows that the write has committed. It supplies that version to any repair. Its own reads may use it too, but its own missing version is filled only from another disk, as that frees the kept copy. A mirror learns the committed position from later records and heartbeats. A newcomer trusts it for earlier terms only once its resync has ended, and the writes until then have committed. What is kept of a block that becomes missing stays until the missing version is filled, or a write over it commits.

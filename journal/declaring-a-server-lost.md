@@ -38,5 +38,5 @@ That errs on the safe side, and stays. None of these was built.
 |---|---|
 | Count a floor that is only the term's start as no floor | The coordinators keep one position, so the floor before it is gone. Any old disk would pass. |
 | Work the heir's position back from the term's start | After a failover, a mirror takes writes until it learns that it has won, and may then acknowledge their retries. A disk at that position lacks them, and the map does not tell a failover from a hand-over. |
-| Witness the inherited position in place of the mark | Likely the right design. But a merge ends only at a floor past the start, and a disk from before the mark could then lead, so rules 18, 48 and 53 need proving again. |
+| Witness the inherited position in place of the mark | Likely the right design. But a merge ends only at a floor past the start, and a disk from before the mark could then lead, so rules 20, 45 and 50 need proving again. |
 | The leaving server mirrors the new term until it has the mark | Safe, but each stop gains a proposal, and a failover still shows the false risk. |

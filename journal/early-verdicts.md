@@ -44,7 +44,10 @@ With only this change between the builds, it was 393,000, 429,000 and 427,000 ag
 
 At 280,000 reads a second, where the early verdict is live, three runs of 35 s with those pauses had no failover either. Nor had ten minutes flat out, with three servers and a node of a debug build on one crowded core.
 
+Later, nine servers and three nodes of an optimised build ran flat out for ten minutes on four crowded cores, at 10,400 reads a second. **Its 923 pauses brought no failover,** error or wrong answer, though the host stretched one to 256 ms. The longest call took 0.65 s. Ten minutes were never run on 36 servers.
+
 An attached engine waits out its lease whatever the verdict. Under `pgbench` at 100 transactions a second, with one of four servers frozen, the longest took 1.22, 1.21 and 1.17 s before this change.
+After it, on four crowded cores, `tests/cases/postgres/what_a_sick_server_costs_postgres.py` gave 1.26, 1.23 and 1.32 s, for a goal of 1.5. One kill cost 1.29 s, and the calm run 0.10. [Later runs](goals-for-the-slowest-calls.md#under-postgresql) have a cut too.
 
 ## A delay
 
@@ -125,4 +128,4 @@ It showed three things.
 - **A short pause now leaves shards with one copy,** until the resync has ended. If that copy's server dies just then, they wait for it, as in the last row but one.
 - **`status` named a distant server `server-silent`,** where the manual said `link-sick`, in each of three runs. Its first verdict is for silence, and it then stays out with no other. The manual now says so.
 - **Sound servers may be judged when a partition heals.** One server was cut off for 2.5 s together with two of the nodes, twice. Up to three were then `link-sick` for some seconds, in 3 of 5 runs, and in 2 of 4 before this change.
-  We take it that those nodes still lag to the others when the server's links are back. That was not traced, and nothing was changed. The longest call took 4.6 s before, and 3.9 after.
+  The longest call took 4.6 s before, and 3.9 after. That is [1670](bugs/1670-sound-servers-were-out-after-a-partition.md), since fixed.

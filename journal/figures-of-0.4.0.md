@@ -1,7 +1,7 @@
 # Every run behind the goals of 0.4.0
 
 The changes since 0.3.0 were timed one by one, on different hosts. These runs time them together: 0a347079 ("new") beside 7c9d4db (0.3.0) and the bare messages.
-Most goals ran again [at 21125170](#the-release-builds-at-21125170). [Performance](../docs/performance.md#goals) has the latest medians.
+Most goals ran again [at 21125170](#the-release-builds-at-21125170). [The release's medians](#the-releases-medians) are at the end.
 
 ```sh
 onecopy-compare goal GOAL --duration 2s NEW/onecopy OLD/onecopy    # the peak with --ram 26MiB
@@ -387,7 +387,7 @@ A file on that disk takes 1.0 ms. [Scans and bulk updates](fewer-writes-for-a-co
 
 ## The release
 
-[Performance](../docs/performance.md) has each figure's median and, for the goals, its range, which with three runs is every run. No run failed.
+[The next section](#the-releases-medians) has each figure's median and, for the goals, its range, which with three runs is every run. No run failed.
 
 - The goals, encryption and the victim cache's gain are of dcf9df55. In each round 0.4.0 ran first, then 0.3.0, 0.2.0, b3e3d2f and the bare messages. A time limit cut off 0.3.0's third `one-write`, and `victim-cache` at the peak.
 - The interfaces, the plots, PostgreSQL and both coordinators' goals are of dabe8a91, on another such host. It has older counts and lacks a few lines of fixes. The notes' generator had the profile `quick`.
@@ -403,3 +403,134 @@ A file on that disk takes 1.0 ms. [Scans and bulk updates](fewer-writes-for-a-co
 | hit p99 | 238, 268, 194 | 296, 228, 270 | | 316, 269, 257 | 146, 136, 125 |
 
 In one round of the twelfth, 0.4.0's p99 was worse than 0.3.0's. At the peak, only the medians and the second round have half of 0.2.0's hit mean.
+
+## The release's medians
+
+These stood in the manual until [0.6.0 was measured](figures-of-0.6.0.md). A figure is the median of three runs, with the range in brackets, and times are µs unless marked.
+"First" is the first working version, b3e3d2f. With 4 nodes and 3 servers on tmpfs at `--access-rate 75000`, a miss waited 112 (111 to 114), against 212 (205 to 218) with `--no-victim-cache`.
+
+### One machine's load
+
+`twelfth` is what each of Larkspur's machines carries: 4 nodes and 3 servers at 41,667 reads a second, encrypted, at an MTU of 1,500 and on one real disk. The first version has no encryption.
+
+| | 0.4.0 | 0.3.0 | first | bare | goal |
+|---|--:|--:|--:|--:|---|
+| any miss, mean | 129 (128 to 131) | 157 (135 to 169) | 200 (186 to 224) | | a quarter under 0.3.0: **missed** |
+| RAM hit, p50 | 59 (58 to 61) | 75 (61 to 84) | 91 (80 to 107) | 45 (42 to 53) | |
+| RAM hit, p99 | 238 (194 to 268) | 270 (228 to 296) | 269 (257 to 316) | 136 (125 to 146) | 1.2 times bare: **missed** |
+| write, p50, ms | 3.0 (2.8 to 3.1) | 7.3 (5.6 to 7.4) | 1.3 (1.3 to 1.5) | | 2.1: **missed** |
+| the same with a mirror down | 2.7 (2.6 to 2.7) | 5.2 (5.1 to 5.8) | | | 2.1: **missed** |
+
+### The whole peak on one machine
+
+`peak` runs 12 nodes and 36 servers at 500,000 reads a second, on tmpfs. A wait counts from when its read was due. The host's other tenants took 1.9% of the CPU.
+
+| | 0.4.0 | 0.3.0 | 0.2.0 | first | bare |
+|---|--:|--:|--:|--:|--:|
+| any miss, mean | 457 (433 to 735) | 1,973 (1,771 to 1,991) | 899 (656 to 1,155) | 10,938 (7,767 to 26,493) | |
+| RAM hit, mean | 343 (324 to 638) | 1,278 (1,218 to 1,385) | 779 (544 to 980) | 11,020 (7,775 to 26,723) | 178 (122 to 1,487) |
+| RAM hit, p99, ms | 2.1 (2.0 to 6.3) | 9.1 (8.6 to 11.6) | 6.2 (4.1 to 7.0) | 37 (27 to 80) | 2.0 (0.8 to 35) |
+| thousands of reads a second at the servers | 449 (448 to 449) | 391 (387 to 396) | 481 (478 to 487) | 409 (378 to 422) | 500 |
+| misses that storage RAM answers | 67.3% | 66.2% | 68.2% | 69.4% | |
+| write, p50, ms | 5.3 | 15.2 | 1.0 | 9.5 | |
+| CPU for a read | 65 (64 to 65) | 79 (78 to 81) | | | 41 (39 to 43) |
+
+The medians meet the goal of half of 0.2.0's hit mean and p99. The goals of 500,000 reads at the servers, a mean of 100, and 1.25 times the bare CPU are **missed**.
+About a tenth of the reads wait behind a write of their own node. They reach no server, and are not in these waits. 0.2.0's writes did not wait for the coordinators.
+
+The peak nearly fills every core, so a host that withholds 3% of the CPU [triples the wait](a-crowded-host.md#the-collapse). Part of the gain comes from how `up` places processes on cores, which helps only on one host.
+
+### Losing a server at the peak
+
+Other tenants took 4% of the CPU during `kill` and 6% during `freeze`, which lengthens the p99s. Times are ms.
+
+| | | 0.4.0 | 0.3.0 | first |
+|---|---|--:|--:|--:|
+| `kill` | longest read | 31 (29 to 68) | 159 (134 to 185) | 1,278 (1,228 to 1,298) |
+| | other shards' hits, p99 | 3.0 (2.2 to 23) | 16 (13 to 27) | |
+| `freeze` | longest read | 825 (813 to 844) | 936 (901 to 998) | 1,261 (1,231 to 1,306) |
+| | other shards' hits, p99 | 24 (9.9 to 68) | 39 (30 to 43) | |
+
+### The other goals
+
+| | figure | 0.4.0 | 0.3.0 | first | goal |
+|---|---|--:|--:|--:|---|
+| `two-servers` | thousands of reads a second | 536 (426 to 554) | 400 (333 to 422) | 141 (138 to 162) | twice 0.3.0: **missed** |
+| `one-server` | thousands of hits a second, 8 lanes | 652 (628 to 663) | 578 (554 to 616) | | 3 times memcached's 315: **missed** |
+| | one lane | 120 (118 to 140) | 99 (78 to 117) | 116 (82 to 119) | 2.5 times its 85: **missed** |
+| `one-hit` | p50 | 32 (26 to 43) | 47 (47 to 50) | 84 (68 to 92) | 26: **missed** |
+| | servers' cores | 2.5 | 16 | 0.7 | 3: met |
+| `write-if` | updates a second | 1,059 (1,018 to 1,166) | 423 (383 to 424) | | ten times 0.3.0: **missed** |
+| `one-write` | p50 | 1,134 (1,066 to 1,164) | 2,337 and 2,488 | | |
+| | bytes on all disks for a byte | 7.6 | 11.6 | | 8: met |
+| `coordinator` | longest call in nine runs, ms | 8.2 | | | 250: met |
+
+Other tenants took 3% of the CPU during `two-servers`, whose nodes and servers [are both full](a-nodes-side-of-a-miss.md#what-bounds-two-servers-flat-out).
+memcached does a `get` and a `set` for each hit. On the one disk, [the flushes alone](a-writes-floor.md) allow a caller 1,400 updates a second.
+
+Three coordinators carry the notes of 750 servers at a million writes a second, on 3.7 cores each, with a p99 of 12 ms. The test `writes_of_many_servers` generates that load.
+
+### Encryption
+
+With `encryption = "always"`, one hit at a time takes 34 (33 to 44) at the median, against 30 (26 to 35) in the clear. Loopback is not encrypted by default.
+
+### The interfaces
+
+These ran on three servers of four lanes. The libraries' cluster was on tmpfs. For NBD and SQLite, all processes and the peer shared one disk, and storage RAM held all the data.
+
+#### The libraries in the release
+
+| | 0.4.0 | 0.3.0 |
+|---|--:|--:|
+| Rust, a blocking miss, p50 | 29 (29 to 35) | 34 (33 to 38) |
+| an engine's miss, p50 | 27 (24 to 29) | 36 (34 to 55) |
+| thousands of misses a second, 16 threads | 199 (191 to 205) | 193 (172 to 211) |
+| the same from one thread's queue | 93 (82 to 96) | 90 (54 to 100) |
+| C, a miss, mean | 35 (31 to 57) | 40 (39 to 63) |
+| C, a hit in the node's cache | 0.09 | 0.08 |
+| C, a write | 287 (239 to 370) | 1,048 (1,016 to 1,297) |
+| replaying the OLTP trace at depth 32, seconds | 5.1 (4.7 to 5.4) | 5.2 (4.8 to 5.5) |
+
+The Rust rows come from `cargo run --release -p onecopy-client --example waits -- CLUSTER.toml misses`.
+
+#### NBD in the release
+
+Requests a second from fio's `nbd` engine, on 512 MiB with `--cache 64MiB`. qemu-nbd keeps one copy, and syncs each write.
+
+| request | depth | 0.4.0 | 0.3.0 | qemu-nbd |
+|---|--:|--:|--:|--:|
+| read, 1 MiB | 8 | 1,231 | 656 | 1,175 |
+| random read, 8 KiB | 1 | 10,025 | 8,083 | 7,326 |
+| | 16 | 47,397 | 41,693 | 29,552 |
+| write, 1 MiB | 4 | 360 | 238 | 912 |
+| random write, 8 KiB | 1 | 884 | 447 | 2,737 |
+| | 16 | 6,641 | 3,566 | 12,142 |
+
+#### SQLite in the release
+
+From Python, on 400,000 rows of uneven size with skewed keys, and `pool=16MiB`. The file is in the operating system's cache. Times are ms.
+
+| | 0.4.0 | 0.3.0 | a local file |
+|---|--:|--:|--:|
+| a point query | 0.039 | 0.056 | 0.014 |
+| the same on 5,000 rows | 0.006 | 0.008 | 0.014 |
+| a scan | 155 | 284 | 62 |
+| updating one row in 50 | 968 | | 293 |
+| a commit of one row | 7.8 (7.0 to 13.6) | 22 (19 to 22) | 1.2 |
+| commits a second from 8 processes | 82 (45 to 83) | 24 (24 to 26) | 975 |
+| their longest wait | 346 (271 to 556) | 1,809 (1,709 to 2,587) | over 3,000 |
+
+#### PostgreSQL in the release
+
+```sh
+integrations/postgres/compare.py --arms local on --seconds 2    # with onecopy and PostgreSQL on the PATH
+```
+
+pgbench at scale 20 with 32 MiB of `shared_buffers`, in thousands of transactions a second. Two servers hold all the data in RAM, and all processes share one disk.
+
+| clients | 1 | 8 | 64 | 200 | goal, over the disk |
+|---|--:|--:|--:|--:|---|
+| read-only, on the local disk with direct I/O | 4.4 | 20.3 | 54.0 | 56.7 | |
+| on a volume | 5.1 | 28.7 | 59.0 | 62.3 | 2: **missed** |
+| read-write, on the local disk | 0.82 | 4.2 | 9.4 | 7.3 | |
+| on a volume | 0.57 | 2.1 | 2.8 | 3.1 | 0.7, and 1 from 64 on: **missed** from 8 on |

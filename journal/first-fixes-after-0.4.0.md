@@ -29,7 +29,7 @@ So a write costs 27% more, probably for [the seal](bugs/805-a-pair-waits-for-the
 - The cases of 896, 898 and 1005 held in CI, with no fix.
 - The cases of 812, 813 and 890 need a build of 0.2.0, which CI lacks. The wire's fuzzer decodes only version 5.
 
-## Tests that a second reader found weaker
+## Tests that a review found weaker
 
 - Two of rates.rs pass only with overdue work. 6cd8bbad dropped the disk that is always slow.
 - `rot_stays_rot…` no longer has an unreadable block that must move, and two tests of salvage need a zeroed copy.

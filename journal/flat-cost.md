@@ -63,7 +63,7 @@ An idle node among 750 servers now takes 2.0% (one run, with its caller's loop a
 
 ## The hottest block
 
-Rules 80 and 81 (c094034e). The lanes share a snapshot of the slot and one atomic deadline, so a write withdraws it without a message.
+Rules 74 and 75 (c094034e). The lanes share a snapshot of the slot and one atomic deadline, so a write withdraws it without a message.
 Asking each lane to let go would have made writes wait for a lane that hangs. Checking each reader at the lender would have needed the owner's roster there, and the ticket stands for that.
 
 **A wrong guess.** Nodes first borrowed only over links that they had. That spread the reads on four cores, and not at all on sixteen, where each of a node's eight lanes has a link with one server lane.

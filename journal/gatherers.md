@@ -72,7 +72,7 @@ Single runs of `quick` builds, with 1204's script. The rows without gatherers ar
 A debug build of 150 servers fills four cores, and its calls failed there. So `flat` is not among the listed cases.
 With 12 servers, the longest call took 0.73 s when a gatherer froze, 0.34 when it was killed, 0.01 when its second was, and 0.77 when both froze with their domain.
 
-## Tested apart from its author
+## An independent test
 
 Debug builds of six servers in two groups ran under checked load, on five busy cores. The scripted faults had flushes of 2 ms, slow enough for several in flight, and nodes with 0.5.0's library.
 

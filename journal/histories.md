@@ -97,6 +97,6 @@ copy would take the address. So it takes a command, and a server is refused only
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 34: Coordinators with no map found a history only if none knows of an earlier one: from its host's notes, from its directory, or from a process that has seen a map. They give those 500 ms to dial. A majority with no map takes none that lacks the last commit in their hosts' notes, and none at all if such a host went down under its coordinator. One that has lost only its positions counts as having no map. Hosts also note the positions, which count if the map has their last commit. No set starts on disks from before a change of the set that one of its hosts has noted.
-- Rule 35: A restarted coordinator catches up from a leader only once a majority of the set has found it so. Two voters that descend from no run in common refuse each other, and promises make a majority only if their givers have all met as voters. A new set starts without a member only on processes that its entry names, and only if they have seen no other.
-- Rule 36: A caller believes a leader only in an epoch that a majority of the coordinators' addresses has shown. It believes a coordinator only once a majority of the set that it knows, or of a newer one of 3 or 5, has answered and not listed that one's credential as revoked. A process that has followed the map needs no majority, unless one that answers has listed it. A server admits only nodes and partners of its own epoch, and hangs up on a partner that stays in another for 3 s. It notes no new position until its disk shows the epoch. One that has lost its mark, and holds any shard, refuses a map unless it last ran in its epoch. A restore begins a new history, past every term, version and volume on the disks that it has surveyed, and only those disks join it. It has no exact floor, so an operator always accepts a loss. A shard goes on from the complete disk with the latest term and position, and is merged as in rule 53 if anything shows that disk to be behind. A write above the floor that one disk has spoiled, and no other has stored, is noted as torn, and so undone. The volumes are as the servers last knew them, so a primary that takes an import for unfinished serves it to no node with a later list.
+- Rule 56: Coordinators with no map found a history only if none knows of an earlier one: from its host's notes, from its directory, or from a process that has seen a map. They give those 500 ms to dial. A majority with no map takes none that lacks the last commit in their hosts' notes, and none at all if such a host went down under its coordinator. One that has lost only its positions counts as having no map. Hosts also note the positions, which count if the map has their last commit. No set starts on disks from before a change of the set that one of its hosts has noted.
+- Rule 57: A restarted coordinator catches up from a leader only once a majority of the set has found it so. Two voters that descend from no run in common refuse each other, and promises make a majority only if their givers have all met as voters. A new set starts without a member only on processes that its entry names, and only if they have seen no other.
+- Rule 58: A caller believes a leader only in an epoch that a majority of the coordinators' addresses has shown. It believes a coordinator only once a majority of the set that it knows, or of a newer one of 3 or 5, has answered and not listed that one's credential as revoked. A process that has followed the map needs no majority, unless one that answers has listed it. A server admits only nodes and partners of its own epoch, and hangs up on a partner that stays in another for 3 s. It notes no new position until its disk shows the epoch. One that has lost its mark, and holds any shard, refuses a map unless it last ran in its epoch. A restore begins a new history, past every term, version and volume on the disks that it has surveyed, and only those disks join it. It has no exact floor, so an operator always accepts a loss. A shard goes on from the complete disk with the latest term and position, and is merged as in rule 50 if anything shows that disk to be behind. A write above the floor that one disk has spoiled, and no other has stored, is noted as torn, and so undone. The volumes are as the servers last knew them, so a primary that takes an import for unfinished serves it to no node with a later list.

@@ -56,3 +56,7 @@ The goals were a tenth of the time and 2% of the bytes. Taking and deleting the 
 | The record of changes races with a snapshot under writes | The simulator compares each list with what callers have seen, under every plan. `chaos` does so with numbered writes |
 | A snapshot that nobody knows of leaks space | `a_killed_exports_snapshot_goes_by_itself_…` |
 | An increment spans blocks that were set back | The loss and the restore in `tests/history/snapshots.rs` |
+
+## Under `chaos`
+
+[`--mixed copies`](rollback-and-replicas.md#what-the-simulator-has-and-what-chaos-has) exports under writes and faults, and imports each chain. A chain goes on through resizes, rollbacks and the volume's time as a replica. No import was of a wrong moment.

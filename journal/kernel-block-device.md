@@ -64,3 +64,20 @@ It fired in the first map after one later boot, and the second device was sound.
 
 **Unexplained:** in two of five starts of the unit, one of them after this change, the requests on both busy connections timed out once, some 2 s after the map. They were sent again and answered. Their readers were
 alive. The host had four times as many threads to run as cores, and in one of the two logs the guest's clock stood still, so the emulator may have been paused. Ten more maps, each followed by the same reads, did not show it.
+
+## An independent test
+
+`tests/guest/run` held for `nbd map` at 701cbfb8, on a host with about eight times as many threads to run as cores. The first map there needed four tries, and 8 requests timed out before the load began.
+A second guest then tried what that run leaves out, once each:
+
+| step | result |
+|---|---|
+| `map` with no driver, not as root, with a read-only credential, or of another's volume | Each was refused, and named its cause. |
+| A second unit beside the first, for 100 TiB under the name `my-db.v2` | Its last sector was written, read and trimmed. Stopping it left the first mounted. |
+| A gateway in the background is killed while its device is open | The next `map` went on with the device. |
+| `volume delete`, a shrink and `volume detach` of a mapped volume | Each was refused. |
+| The three steps of a change of authority, under a mounted file system | Synced writes went on after each. |
+| The manual's recipe, a second time | It made no new file system. It repeats the line in `/etc/fstab`, and the volume still mounted after a boot. |
+| A power cut, and a boot with the cluster down | The unit kept trying, and ran once the cluster did. The mount had to be started, and had the synced 40 MiB. |
+
+The kernel logged read errors of the second device's first sectors, at about the time that it was made or unmapped. They were not traced. Reading the recipe for LUKS found [1693](bugs/1693-the-luks-recipe-replaced-a-key.md).

@@ -83,7 +83,7 @@ The last three workloads ran at `--depth 32`, with 8 MiB in each server. In the 
 
 ## A second check
 
-Someone who had not written it read the code for a way in, and then tried real processes. A read was stale if it gave an older version than any call that had returned before it began.
+An independent test read the code for a way in, and then tried real processes. A read was stale if it gave an older version than any call that had returned before it began.
 A write was late if anybody ever read it, though its node had given it up and then read an earlier one.
 
 | load | faults | result |

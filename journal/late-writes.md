@@ -129,5 +129,5 @@ and a resync's read of an unwritten block cannot fail. A salvage and a migration
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 40: The primary challenges a write if a **rival** has arrived since that time: a hello, another connection's settle of the shard or write of the block, or the opening of the term. A write is a rival from its arrival, even one that is held or a discard that changes nothing. A conditional write that fails at once is neither rival nor challenged. The primary remembers the last writes of at least 4,096 blocks, and older ones are rivals of every block.
-- Rule 43: A new primary lends nothing behind its fence if the old one stays as its mirror and has had a lease since it yielded, as that one may be ahead.
+- Rule 28: The primary challenges a write if a **rival** has arrived since that time: a hello, another connection's settle of the shard or write of the block, or the opening of the term. A write is a rival from its arrival, even one that is held or a discard that changes nothing. A conditional write that fails at once is neither rival nor challenged. The primary remembers the last writes of at least 4,096 blocks, and older ones are rivals of every block.
+- Rule 31: A new primary lends nothing behind its fence if the old one stays as its mirror and has had a lease since it yielded, as that one may be ahead.

@@ -7,7 +7,7 @@ But a floor only rises, so it needs a majority and no order.
 
 ## The design
 
-The request for a lease became a **note**, and its answer is both lease and witness ([rule 18](../docs/protocol.md#mirrors)). Servers, coordinators and the simulator
+The request for a lease became a **note**, and its answer is both lease and witness ([rule 20](../docs/protocol.md#the-witness)). Servers, coordinators and the simulator
 share `rules/map/src/witness`. Floor reports, their relay as proposals and their way round the map's file went.
 
 | option | verdict |
@@ -86,7 +86,7 @@ Not run: the rest of `promises`, and `chaos`, `client`, `threads`, `overload`, `
 
 ## The attempt to break it
 
-It was read clause by clause against its rules by someone who had not written it. Then three and five real coordinators, under checked writes, got old and empty disks, and files of positions that were deleted, cut or overwritten, while their set changed.
+An independent review read it clause by clause against its rules. Then three and five real coordinators, under checked writes, got old and empty disks, and files of positions that were deleted, cut or overwritten, while their set changed.
 After each of 18 rounds both servers went back by a moment, as the leader had missed the last writes. Every read was refused, and with the true disks every read was right. Full disks under the file held no call up.
 
 | found | fix |
@@ -112,7 +112,7 @@ Real coordinators on old disks run in their own simulator, under a modelled prim
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 18: The write commits when a majority of one set, who take each other for its members, has answered one note within a lease of its sending, and each has flushed as far as the write. A primary with no mirror also waits for the write's seal. One of a pair seals what it has flushed before it proposes to be alone, and from then on notes or reports only what is sealed. A new primary's notes give zero until a majority has answered. It takes the highest answer as the floor, before it lends, marks or undoes anything. No earlier term can then commit past that. A restarted server asks a majority before it proposes to lead. That answer may keep it from leading, and undoes nothing. A position from before an accepted loss counts for nothing. A primary that is answered with more than it has ordered stops.
-- Rule 18: Of a restarted pair, neither leads before the map's floor covers what both disks hold. After a shard's notes have gone unanswered for 200 ms, the partner passes the next 2 s of them on too, and their answers back. A mirror whose proposal a rising floor has overtaken, and whose disk has kept up, claims a position past the writes that are still to come. A new primary that finds its disk behind the floor refuses. One that learns of a missing write after its term's mark raises the floor past both disks. Each disk keeps the **gaps** between the ends and the starts of the shard's last 128 terms, and a resync copies them. A node that has seen a version in a gap shows a missing write. The primary and its followers store that version, and serve no more until the loss is accepted. A node that cannot prove its version is refused, and no other is.
-- Rule 19: Catching up includes flushing the highest positions of a voting majority that take each other for the set, or else of all the others, or of its last process. Each gives them only once it has turned from the earlier process. A set of coordinators ends with the entry that names the next, and answers no other set. An earlier entry **closes** it, and one that holds that takes no note. Whoever leads then reads a majority that has applied it, and copies their positions into the map before the last entry. The leader also copies its own each second, and a shard's just before it judges a new primary. For an order that judges a disk, it first asks a majority. Only the leader runs the map's rules, and it logs their result, a **decision**. That is void if more than floors have changed since the leader read the map, or if it replaces a shard's entry whose floor has risen. The leader then decides again. A server remembers how far it has seen across restarts, and has that on disk before it serves a new volume.
-- Rule 57: A lane sends a note as soon as a shard has stored more, and repeats it at each tick. While the process's last note is unanswered, the lanes' next ones gather into one. That leaves with the answer, or with the first note or tick that comes over 5 ms later. A heartbeat's note travels apart. It repeats the last positions, and is answered at once with as much as has been flushed. So a lease waits for no disk, and a flush that outlasts a lease still commits its writes.
+- Rule 20: The write commits when a majority of one set, who take each other for its members, has answered one note within a lease of its sending, and each has flushed as far as the write. A primary with no mirror also waits for the write's seal. One of a pair seals what it has flushed before it proposes to be alone, and from then on notes or reports only what is sealed. A new primary's notes give zero until a majority has answered. It takes the highest answer as the floor, before it lends, marks or undoes anything. No earlier term can then commit past that. A restarted server asks a majority before it proposes to lead. That answer may keep it from leading, and undoes nothing. A position from before an accepted loss counts for nothing. A primary that is answered with more than it has ordered stops.
+- Rule 20: Of a restarted pair, neither leads before the map's floor covers what both disks hold. After a shard's notes have gone unanswered for 200 ms, the partner passes the next 2 s of them on too, and their answers back. A mirror whose proposal a rising floor has overtaken, and whose disk has kept up, claims a position past the writes that are still to come. A new primary that finds its disk behind the floor refuses. One that learns of a missing write after its term's mark raises the floor past both disks. Each disk keeps the **gaps** between the ends and the starts of the shard's last 128 terms, and a resync copies them. A node that has seen a version in a gap shows a missing write. The primary and its followers store that version, and serve no more until the loss is accepted. A node that cannot prove its version is refused, and no other is.
+- Rule 21: Catching up includes flushing the highest positions of a voting majority that take each other for the set, or else of all the others, or of its last process. Each gives them only once it has turned from the earlier process. A set of coordinators ends with the entry that names the next, and answers no other set. An earlier entry **closes** it, and one that holds that takes no note. Whoever leads then reads a majority that has applied it, and copies their positions into the map before the last entry. The leader also copies its own each second, and a shard's just before it judges a new primary. For an order that judges a disk, it first asks a majority. Only the leader runs the map's rules, and it logs their result, a **decision**. That is void if more than floors have changed since the leader read the map, or if it replaces a shard's entry whose floor has risen. The leader then decides again. A server remembers how far it has seen across restarts, and has that on disk before it serves a new volume.
+- Rule 64: A lane sends a note as soon as a shard has stored more, and repeats it at each tick. While the process's last note is unanswered, the lanes' next ones gather into one. That leaves with the answer, or with the first note or tick that comes over 5 ms later. A heartbeat's note travels apart. It repeats the last positions, and is answered at once with as much as has been flushed. So a lease waits for no disk, and a flush that outlasts a lease still commits its writes.

@@ -35,7 +35,7 @@ heads stayed, and the message now gives the steps that lose nothing.
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 53: With no whole disk the loss is accepted, and the floor is cleared. The heir undoes its torn writes, and **merges** before it leads: each block that its partner, a newcomer or a former holder has at a later version becomes missing at that version, and is repaired. A source offers no version whose bytes never landed on it. A merge waits for every holder that was not given up too, and one that is left takes the place of a partner that was. No move begins before the heir leads. A holder that a merge goes without is absent until it returns. No entry records what an earlier loss went without, so a later merge takes such a version like any other.
+- Rule 50: With no whole disk the loss is accepted, and the floor is cleared. The heir undoes its torn writes, and **merges** before it leads: each block that its partner, a newcomer or a former holder has at a later version becomes missing at that version, and is repaired. A source offers no version whose bytes never landed on it. A merge waits for every holder that was not given up too, and one that is left takes the place of a partner that was. No move begins before the heir leads. A holder that a merge goes without is absent until it returns. No entry records what an earlier loss went without, so a later merge takes such a version like any other.
 
 ## Two salvaged disks
 

@@ -31,7 +31,7 @@ been loaded into Grafana.
 
 ## Who may scrape
 
-Counts are not secrets, but a payments company's request rate is its business, and every other port asks who calls.
+Counts are not secrets, but a database's request rate is its owner's business, and every other port asks who calls.
 
 | option | verdict |
 |---|---|

@@ -47,7 +47,7 @@ Four were looked at, and none was traced to the end. In 19169 a lone primary get
 - Few of the coordinators' new unit and simulator tests were seen to fail without their fix.
 - Nobody has staged an attack on the fixes of 852, 856, 887 to 889, 927, 1011, 1012, 1014 to 1016, 1018, 1022 to 1026 and 1028.
 
-## Tests that a second reader found weaker
+## Tests that a review found weaker
 
 - The simulator batches as real lanes do only in 400 seeds. See [909](bugs/909-a-review-for-every-shard.md). Its map is no longer at version 5.
 - `a_restarted_server_waits_for_the_partner_that_it_had_proposed` now passes by 166's wait alone. The simulator still covers nominees.

@@ -44,5 +44,5 @@ The commit is the widest gap that is left. It is about nine mirrored writes in a
 
 ## Tried against the workers
 
-Someone who had not written them sent 16 long writes at a time, of a length that makes neighbours share blocks. The client then hung up or said `DISC`, or its gateway was killed or stopped, while a server was killed or frozen in two rounds of five.
+An independent test sent 16 long writes at a time, of a length that makes neighbours share blocks. The client then hung up or said `DISC`, or its gateway was killed or stopped, while a server was killed or frozen in two rounds of five.
 A second connection read the range twice, overwrote it and read it again. In 53 rounds with two gateways and 53 with an exclusive one, each with two workers, no answered write was lost, no read changed afterwards, and no late write landed. No worker outlived its connection.

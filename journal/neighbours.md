@@ -76,7 +76,7 @@ The factor stayed at 4: at 3.25 a bulk load kept 35% of its disk in one seed, wh
 **Left.** The median is 3.5 to 6 times the calm one in twelve layouts, and the p95 5 to 16 times. A light write waits for the commit before its own, and for all that shares its own. Letting it pass would need two commits at a disk at once, and an order of versions for each volume.
 Each flow also keeps one write open, which on twelve lanes is a queue by itself.
 
-## Tested apart from its author
+## An independent test
 
 Partners' links now have turns in the middle of a round, so we looked for a lost or reordered commit, and for a starved newcomer. Debug builds of three servers shared one core with their nodes.
 Two nodes kept 512 calls in flight on the same blocks of one volume, four in five of them writes. Two light ones shared 64 blocks of another. Servers were killed, frozen for 1.5 s and stopped in turn, and after each fault a new node made calls.

@@ -4,7 +4,7 @@ Commit 559d7c8c.
 
 ## The problem
 
-Rule 63 had grown five kinds of write, credits, and a memory of missed turns, and [444](bugs/444-reads-between-writes.md), [460](bugs/460-a-distant-write-missed-every-turn.md),
+Rule 72 had grown five kinds of write, credits, and a memory of missed turns, and [444](bugs/444-reads-between-writes.md), [460](bugs/460-a-distant-write-missed-every-turn.md),
 [464](bugs/464-distant-writers-hold-up-an-update.md) and [469](bugs/469-slow-updates-get-a-turn-each.md) were still open. There were four causes.
 
 - A write waited in line without its bytes. So it needed a turn, which cost the line its round trip, or which it missed.
@@ -91,6 +91,6 @@ The first four were rejected on paper.
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 61: A node sends up to 64 writes of a block without waiting. Each names its **predecessor** by its receipt, and is ordered only if that has been. Otherwise it is held behind a held one, or its node is told to send it again. After any refusal the node sends none until all are answered. It gives back a grant that arrives while a later write is in flight. A read that waits between two writes, discards or updates with no caller's condition when the first is first sent **rides** on that one: later writes pass it, and it takes that write's bytes once they commit. A write on the condition of an earlier version rides too, and ends as a conflict. If the write is refused, a rider is sent as usual. If it is given up and may have been ordered, it stays for its riders, and is sent again only with a condition that cannot hold. If the primary cannot tell its outcome, they fail.
-- Rule 62: An **update** reads the block's last ordered version, or the bytes that the update before it on its node has left. Neither need have committed. Its write is ordered only directly after that. Its receipt leaves the condition out, and it runs again only once no attempt can have been ordered. One that writes nothing sends a **confirmation**, which is answered with the block's last ordered version once that has committed. A read behind its node's updates sends a **glance**, which borrows the committed bytes, unless the caller of one has left.
-- Rule 63: A turn serves the callers who wait on its node when it comes: the updates, or else those who keep losing conditional writes, who are told one at a time. It ends when the node gives it back, when it has gone unused for as long as the node asked, or after 1 s. A node asks for 100 ms and two round trips. A node's own writes go on during a turn for its losers. An update waits through one such turn at most: if a plain write is then behind it, the losers are told at once. A write needs no turn. It waits with its bytes, and counts as still on its way. When the first write reaches the head, all in line are challenged together, and are then held as in rule 42. One whose condition has failed leaves the line.
+- Rule 70: A node sends up to 64 writes of a block without waiting. Each names its **predecessor** by its receipt, and is ordered only if that has been. Otherwise it is held behind a held one, or its node is told to send it again. After any refusal the node sends none until all are answered. It gives back a grant that arrives while a later write is in flight. A read that waits between two writes, discards or updates with no caller's condition when the first is first sent **rides** on that one: later writes pass it, and it takes that write's bytes once they commit. A write on the condition of an earlier version rides too, and ends as a conflict. If the write is refused, a rider is sent as usual. If it is given up and may have been ordered, it stays for its riders, and is sent again only with a condition that cannot hold. If the primary cannot tell its outcome, they fail.
+- Rule 71: An **update** reads the block's last ordered version, or the bytes that the update before it on its node has left. Neither need have committed. Its write is ordered only directly after that. Its receipt leaves the condition out, and it runs again only once no attempt can have been ordered. One that writes nothing sends a **confirmation**, which is answered with the block's last ordered version once that has committed. A read behind its node's updates sends a **glance**, which borrows the committed bytes, unless the caller of one has left.
+- Rule 72: A turn serves the callers who wait on its node when it comes: the updates, or else those who keep losing conditional writes, who are told one at a time. It ends when the node gives it back, when it has gone unused for as long as the node asked, or after 1 s. A node asks for 100 ms and two round trips. A node's own writes go on during a turn for its losers. An update waits through one such turn at most: if a plain write is then behind it, the losers are told at once. A write needs no turn. It waits with its bytes, and counts as still on its way. When the first write reaches the head, all in line are challenged together, and are then held as in rule 30. One whose condition has failed leaves the line.

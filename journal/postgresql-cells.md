@@ -29,3 +29,13 @@ Two more needed a volume too small for a new instance, which is now 32 MiB. Bug 
 
 [The independent test of kept WAL](postgresql-what-is-only-kept.md#an-independent-test) ran on volumes of 1 to 2 GiB, so its tables were in cells. They were dropped, truncated, vacuumed and grown past their first MiB through
 over 25 crashes and lost hosts and a server's failover. Each had exactly its last commit's rows, and `pg_amcheck` was clean wherever it ran.
+
+## A second reading
+
+Someone who wrote none of it looked for a loss, and found none. These were followed through a crash at each write: the order of the two kinds of list, an extent that is split, made whole and split again,
+a cell's stale tail, and a fork that comes back in the other grain. The reading did find that [free cells at the volume's end hid the room before them](bugs/1661-free-cells-hid-the-room.md).
+
+Three sessions then created, filled, copied into, vacuumed, rewrote, truncated and dropped 75 tables on a volume of 768 MiB, with 1 MiB of `shared_buffers`. Two runs had 2,856 such steps, through 21 killed agents, crashes,
+immediate stops and lost hosts. After each, every table had its last commit's count and sum, and `amcheck` was clean.
+
+The two tests of a full volume now run with cells too. Their first set-up did not use the last cells up: `pg_attribute` reached its first MiB, and larger forks may not enter the last sixteenth.

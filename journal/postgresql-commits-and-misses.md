@@ -86,11 +86,11 @@ Opposite changes gained alike, so that is drift, and none of the variants was ke
 - The local flush was thought to be in series with the volume's write. It ran beside it, so a lone client gained nothing. It cost others a turn at the disk, and `WALWriteLock`.
 - Backends were thought to be held at the gate. `OnecopyWrite` was never among their five commonest waits.
 
-The kept changes were timed together only on a busy machine, whose figures are in [the manual](../docs/performance.md#postgresql). Read-write gave 0.34, 0.38, 0.82 and 0.69 there, and `local` 1.01, 0.78, 0.92 and 0.72.
+The kept changes were timed together only on a busy machine, whose figures are in [the record of 0.4.0](figures-of-0.4.0.md#postgresql). Read-write gave 0.34, 0.38, 0.82 and 0.69 there, and `local` 1.01, 0.78, 0.92 and 0.72.
 
 Left to try: a disk for each server, which the figures on tmpfs bound; and backends that own their connections, which saves a process switch for each miss, but makes each a node.
 
 ## A hundred lost hosts
 
-Someone who wrote none of it ran `lost_hosts` at affab578, as four instances of 25 rounds each on a busy host. None lost an acknowledged commit.
+An independent test ran `lost_hosts` at affab578, as four instances of 25 rounds each on a busy host. None lost an acknowledged commit.
 A start took 2.2 s at the median and 2.7 s at most, besides redo and `rebuild`.

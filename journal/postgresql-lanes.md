@@ -83,4 +83,4 @@ The first scan got slower. It logs every page for its hint bits, and that WAL no
 
 The goal is missed: 0.9, 1.5, 1.1, 0.8 and 2.0 of the disk's speed at 1, 8, 64, 200 and 1,000 clients, from afd467e9. The three rounds that were to time the final tree are void, as
 the hypervisor withheld 250 core-seconds, as many as the run used. In a less disturbed run, 64 clients that scanned ranges read 129,000 pages a second.
-[Performance](../docs/performance.md#postgresql) has the other set-ups.
+[The record of 0.4.0](figures-of-0.4.0.md#postgresql) has the other set-ups.

@@ -67,7 +67,7 @@ under pgbench, converted and were then rebuilt with every acknowledged commit. T
 
 ## Speed
 
-[The figures](../docs/performance.md#postgresql) miss every goal. On 32 quiet cores 0.3.0 had 0.08 to 0.11 of the local disk's speed, in an earlier
+[The figures](figures-of-0.4.0.md#postgresql) miss every goal. On 32 quiet cores 0.3.0 had 0.08 to 0.11 of the local disk's speed, in an earlier
 measurement, and this has 0.20 to 0.46. What is left is the one write: after its local flush of 0.15 ms, a lone commit waits 1.5 to 1.8 ms for the volume,
 and 0.7 allows about 0.5 ms. At 64 clients it waits 6 ms, while it holds one of only 20 branches' rows. We have not traced where that time goes.
 The servers commit the WAL's blocks together with pages, which nobody waits for, so letting it go first is the next thing to try.

@@ -61,7 +61,24 @@ Each chunk keeps its first block. So the log only has gaps before the redo point
 A deleted slot counts as dropped only then, or in a directory that was just rebuilt. An old copy of a directory lacks later slots too, and must not drop them.
 `rebuild` goes on without its mark if that write is refused. No old host can restart then either.
 
-A table that has filled the disks still cannot be dropped until something else makes room.
+### A table
+
+Dropping one needs a recovery, and so room for what the volume lacks ([1660](bugs/1660-a-table-that-filled-the-disks.md)). That is bounded: the dirty buffers, the writes under way and the local WAL.
+
+| option | verdict |
+|---|---|
+| The operator names a file, and a start discards its pages | It alone needs no room at all. But the catalogs cannot be read then, so a wrong guess destroys another table, and a host that is lost before the `DROP` leaves zeros that read as no rows. Not built. |
+| Refuse to grow relations once a disk is nearly full | A node cannot ask, and any margin is either wasted on large disks or outrun on small ones. Not built. |
+| Let a start use the store's reserve | That is 16 MiB, and recovery may need all of `shared_buffers`. Not built. |
+| Write ballast at the first start | It would cover a young instance too, but each start of a new one would write gigabytes first. Not built. |
+| **Hold old chunks of WAL back as ballast** | Chosen. They cost no write, and to 0.5.0 they are spare chunks. |
+
+Spare chunks were discarded before, but by any restart, and the load took their room within seconds. So the reserve goes only at a start with `default_transaction_read_only`, which keeps that load out too.
+Chunks are now used again oldest first, so the reserve is always the latest WAL that was removed, and one that was discarded fills up again.
+
+That start also discards the pages past the last checkpoint's lengths, which every start cuts off. Otherwise redo would race the sweep for their room. That race was reasoned, not seen. An unlogged table could be dropped before too, as a recovery empties it.
+
+The price is the reserve's space, on the disks and in each export: 192 MiB with PostgreSQL's defaults.
 
 ## An independent test
 

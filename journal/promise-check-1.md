@@ -2,7 +2,7 @@
 
 Of the 103 promises that were listed at 317d1f6, 83 held at e2a95ec, 19 were broken and one was not checked. In 40 million recorded calls there was
 no wrong answer and no second copy. One staged case still gives old blocks: a pair writes with no coordinator, and its disks then go back.
-The checker wrote none of the product's code.
+The check was independent of the product's code.
 
 ## Method
 
@@ -114,5 +114,5 @@ the tests that are expected to fail show further gaps, which were not staged her
 
 ## Since this check
 
-The rig's frozen spoiling was read by a second reader, and is as strict: it spoils as many slots, and only rules out damage behind a pass that has ended.
+The rig's frozen spoiling was reviewed, and is as strict: it spoils as many slots, and only rules out damage behind a pass that has ended.
 At d3a6272, the last change to the simulated rules, 100,000 seeds passed: 40,000, 15,000, 20,000, 10,000 and 15,000 from the starts of the five ranges. The longest wait under P6 was 4.86 s.

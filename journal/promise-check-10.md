@@ -1,6 +1,6 @@
 # Promise check 10
 
-The code of 0.4.0, dcf9df55, was checked by someone who wrote none of it: 1,200 s on a debug build, and as long on a release build.
+The code of 0.4.0, dcf9df55, was checked independently: 1,200 s on a debug build, and as long on a release build.
 **None of 40,441,059 calls shows a wrong answer, a lost write or a second copy.** Of the rig's 76 promises, 69 held.
 **Seven were broken, all about waits or recovery,** in 6 of 138 rounds: P6, U3, V4, V5, V10, V12 and V14. None is fixed.
 

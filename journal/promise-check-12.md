@@ -59,5 +59,5 @@ The longest waits were 5.4 s in that cold start, just under 5 s beside a slow se
 In successive tens of seconds 0.5.0 moved 62, 163, 101, 84, 74 and 55 shards, and this release 45, 189, 95, 92, 70 and 56. They took 62 and 60 s to repair. The pacer's code differed only in names.
 Why the rate falls as the moves go on was not traced.
 
-The new episodes of spoiled writes now clear the disk once it is mended, as an operator would, which spares them those moves unless the server is just starting. That and the two changes in the table were made after a failure, by the episodes' author, and nobody else has checked them.
+The new episodes of spoiled writes now clear the disk once it is mended, as an operator would, which spares them those moves unless the server is just starting. That and the two changes in the table were made after a failure, and have had no independent review.
 No older episode's limit, load or seed was changed.

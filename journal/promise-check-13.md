@@ -61,5 +61,5 @@ and snapshots that are doubtful, on a full disk, or of a resized volume. No roun
 | 1300015 again, on cores of its own | **Bug 1490.** One node's library panicked with `invalid key`, and 38 of its calls never ended. The rereads took only seconds there | Late recall's `keeps_frame` asks `is_tied` about a write whose call has ended. By the code, that is a write that was given up but stays in its queue. The simulator's `is_tied` ignored the call, so no seed could show it. |
 | 1300020 | Two writes took 0.51 and 0.58 s beside a leader with a narrow link, where V12 allows 0.5 s | The cores were shared with an upgrade. In a further round on cores of its own, five such episodes held a write for 22 ms at most. |
 
-After 1300004 the episode's author made it stop the processes in order while it mounts the disks, and nobody else has checked that. It did not help, as copied files are reread too.
+After 1300004 the episode was made to stop the processes in order while it mounts the disks, and that has had no independent review. It did not help, as copied files are reread too.
 No older episode's limit or load was changed. The four new episodes change what a seed plays.

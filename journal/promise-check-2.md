@@ -1,7 +1,7 @@
 # Promise check 2
 
 Of the 103 promises that were listed at 317d1f6, 77 held at 0d4c85d and 26 were broken, 6 of them only by known issues that were not staged here. In 11 million recorded calls there was
-no wrong answer and no second copy. Staged cases gave old blocks or lost writes for bugs 101, 103, 107, 108, 165 and 166. The checker wrote none of the product's code.
+no wrong answer and no second copy. Staged cases gave old blocks or lost writes for bugs 101, 103, 107, 108, 165 and 166. The check was independent of the product's code.
 
 **0d4c85d is not the last commit.** Later fixes had only the short check at the end of this page.
 

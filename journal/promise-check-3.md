@@ -1,7 +1,7 @@
 # Promise check 3
 
 Of the 103 promises that were listed at 317d1f6, 74 held at 9df879c and 29 were broken, 13 of them only by issues that were not staged here. None went unchecked. In 26 million recorded calls there was
-no wrong answer, no lost write and no second copy. Staged cases gave old blocks or lost writes for known issues 101, 103 and 166. The checker wrote none of the product's code.
+no wrong answer, no lost write and no second copy. Staged cases gave old blocks or lost writes for known issues 101, 103 and 166. The check was independent of the product's code.
 
 ## Method
 

@@ -1,7 +1,7 @@
 # Promise check 4
 
 Of the 103 promises that were listed at 317d1f6, 75 held at 01ee0fc and 28 were broken, 9 of them only by known issues that were not staged here. None went unchecked. In 28 million recorded calls there was
-no wrong answer, no lost write and no second copy. Staged cases gave old blocks or lost data for known issues 101, 103, 166 and 192. The checker wrote none of the product's code.
+no wrong answer, no lost write and no second copy. Staged cases gave old blocks or lost data for known issues 101, 103, 166 and 192. The check was independent of the product's code.
 
 ## Method
 

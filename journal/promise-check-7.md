@@ -1,6 +1,6 @@
 # Promise check 7
 
-A debug build of 9f29a910 was checked against 65 promises, by someone who wrote none of its code. **No record shows a wrong answer, a lost write or a second copy.**
+A debug build of 9f29a910 was checked independently against 65 promises. **No record shows a wrong answer, a lost write or a second copy.**
 64 promises held. M9 was flagged twice, each time for a call that met two changes of the coordinators' set in a row. That is not fixed.
 The checker is now [in the project](../docs/promise-check.md) (7e17964b, c8f801c1).
 

@@ -1,6 +1,6 @@
 # Promise check 8
 
-Debug builds were checked against 68 promises, by someone who wrote none of their code. **No record shows a wrong answer, a lost write or a second copy.**
+Debug builds were checked independently against 68 promises. **No record shows a wrong answer, a lost write or a second copy.**
 In the last run, on 95fbc99e, 63 held and five were not exercised. Two short rounds then covered four of those, but not F3's minute away. The health model's fix in 4dcfec1e came later.
 Two causes of waits were found, and are not fixed: a node that comes back moves shards, and a node's writes can overtake its own updates.
 

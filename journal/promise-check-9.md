@@ -1,6 +1,6 @@
 # Promise check 9
 
-Debug builds were checked against 74 promises, by someone who wrote none of their code. **No record of the product shows a wrong answer, a lost write or a second copy.**
+Debug builds were checked independently against 74 promises. **No record of the product shows a wrong answer, a lost write or a second copy.**
 Each promise was exercised at least once, but no single run covered them all. Three waits passed their limits on a starved host, and one round failed by the rig's fault.
 
 ## Runs

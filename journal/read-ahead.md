@@ -79,6 +79,6 @@ A node follows 32 runs for each thread, over gaps of three blocks, and reads onl
 Blocks that other nodes hold are left alone, and so are those in storage RAM if the run is a scan. `cached` does not see a fetched block. Without the victim cache nothing is staged, and `Auto` fetches.
 
 - A block read ahead is the one cached copy, and is in the directory. It waits outside the replacement policies, in a bounded buffer where it displaces only the oldest of its kind, and none that is under 50 ms old.
-- Rule 70: A hint frees no grant and recalls nothing. It is skipped if a node holds, reads or writes the block, if the block is shared in RAM, or if it is in RAM and the run is a scan. It is dropped if three quarters of the link's window are in use, if 256 loads are under way, or if the disk lags by 100 ms.
-- Rule 71: A fetch is answered with a grant or without the bytes, and yields the grant to any reader who wants it. The fetched block is read only under its session's lease. It goes with that session, on any recall, and before its node's next request for the block. One that came from RAM returns there unless a reader keeps it.
-- Rule 72: A block is staged under rules 2 and 12, and serves one read. It ends at a commit, with its term, and before any other copy is made, also while it is being loaded. A node has none staged that it holds, even in a hidden frame or, if attached, without a grant. Until its attachment starts it has none staged at all.
+- Rule 76: A hint frees no grant and recalls nothing. It is skipped if a node holds, reads or writes the block, if the block is shared in RAM, or if it is in RAM and the run is a scan. It is dropped if three quarters of the link's window are in use, if 256 loads are under way, or if the disk lags by 100 ms.
+- Rule 77: A fetch is answered with a grant or without the bytes, and yields the grant to any reader who wants it. The fetched block is read only under its session's lease. It goes with that session, on any recall, and before its node's next request for the block. One that came from RAM returns there unless a reader keeps it.
+- Rule 78: A block is staged under rules 2 and 12, and serves one read. It ends at a commit, with its term, and before any other copy is made, also while it is being loaded. A node has none staged that it holds, even in a hidden frame or, if attached, without a grant. Until its attachment starts it has none staged at all.

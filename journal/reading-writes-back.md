@@ -20,7 +20,7 @@ Under a lasting fault, 0.5.0 acknowledged 32 writes and lost 23. Three rounds of
 
 The commit writes a spoiled block again to its own slot, which needs no entry and so no new format. It counts as flushed only afterwards, so a note that leaves at the flush will still cover no spoiled block.
 
-What stays spoiled is sealed like any other block, and the primary does not count that write as stored. So no floor covers it, the version before it is kept, and rule 48 undoes it after a restart.
+What stays spoiled is sealed like any other block, and the primary does not count that write as stored. So no floor covers it, the version before it is kept, and rule 45 undoes it after a restart.
 A newcomer is sent each block's last pending write from memory. Once commits wait for it, it counts as the good copy, or its resync could never end.
 
 A primary that drops its mirror asks the next commit to read the pending writes. A mirror that takes over alone does the same, and undoes what stays spoiled.
@@ -53,7 +53,7 @@ A sound pair makes no read more. A failover with writes under way takes one more
 ## Wrong guesses
 
 - **A rewritten block first counted against the disk like a spoiled one.** A disk that lost half of its writes then passed for failing by chance, and never got down to the quarter that ends that. Now it only makes the disk suspect.
-- **Rule 48 was thought to undo any such write.** It did not if the write lay over an undone one, since the store listed several versions as the one before. The simulator showed it with two writes of one block, a takeover and a power cut. A missing version now stands for all that is kept under it.
+- **Rule 45 was thought to undo any such write.** It did not if the write lay over an undone one, since the store listed several versions as the one before. The simulator showed it with two writes of one block, a takeover and a power cut. A missing version now stands for all that is kept under it.
 - **The simulator's made-up bytes could not be lost,** as they equalled the page that a lost write leaves.
 - A mirror that took over first read back writes below the floor too. Those are on both disks, and writing one again risks a good copy. It [does so again](the-seal-beside-the-witness.md), now that the other may not have sealed them.
 - The script's fault spoils one block of each call, and neighbours share a call. So a lasting fault lets some writes through, and they read right.

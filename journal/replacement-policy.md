@@ -110,6 +110,11 @@ On a machine so overloaded that flash answered before peers did, the same `larks
 `larkspur` on 12 + 36 with 2 GiB, before and after: 28.2% and 26.0% of misses reach flash, which is 173 and 148 reads for
 1,000 accesses, since nodes also miss less (65% and 61% of reads).
 
+## A volume's limit
+
+The policy gives RAM to whichever blocks promise the most hits, so a busy volume can take nearly all of it. `volume ram-limit` caps one volume's share, and is off by default,
+since any cap takes RAM from the blocks that the policy would keep. `a_limited_volume_leaves_room_for_the_others` tests it. What the other volumes gain in waits was not measured.
+
 ## What it costs
 
 On a busy machine, with 6,656 slots and with a million: 80 and 220 ns a read at the server, and 360 and 410 ns an

@@ -69,12 +69,46 @@ Each cluster was also put back to an older copy of all its directories, once and
 
 ## An independent test
 
-It ran on real processes, and its author had written none of this. It found no loss and no wrong answer.
+It ran on real processes. It found no loss and no wrong answer.
 
 | tried | result |
 |---|---|
 | Random writes, resizes, snapshots, rollbacks, increments, rounds and changes of site, with some commands killed, against an exact model. Three of four runs were on a clone | Every import, promotion, rollback and `diverged` snapshot equalled the model, in about 170 steps. |
 | An increment, a round and a rollback, while a write waited for a frozen holder | The write was in the chain, and the rollback undid it. The holder woke to the right bytes. |
 | A rollback killed while `--every` ran | Rounds failed until it was finished. Reads, exports, snapshots and deletions were refused meanwhile, as reads, exports, snapshots and resizes are of a replica. |
-| Both of the replica's copies of a block rot | **Rounds do not mend it,** though the source has it and `lost-blocks` lists it, and a promotion exits 0. `--full` mends it. The manual now says so. A round could add the replica's lost blocks to those that it sends, which was not built. |
+| Both of the replica's copies of a block rot | **Rounds do not mend it,** though the source has it and `lost-blocks` lists it, and a promotion exits 0. `--full` mended it, and [now any round does](bugs/1643-rounds-left-a-replicas-lost-blocks.md). |
 | A rollback over a lost block that had not changed | It exits 0, where the manual said 1. The manual was corrected. |
+
+## A second independent test
+
+This one read the code for a way in, and then staged each on real processes. All five finds needed trouble in the *replica's* cluster as it is promoted, which no test had had.
+
+| tried | result |
+|---|---|
+| A promotion while one server is down and the other's copy of a kept block is bad | **It destroyed the good copy:** [1640](bugs/1640-a-promotion-destroyed-a-good-copy.md) |
+| A promotion or a round, after a round that stopped in a shrink | **Refused for good:** [1641](bugs/1641-a-replica-was-stuck-in-a-shrink.md) |
+| A promotion after a round has filled the disks | **It could not finish:** [1642](bugs/1642-a-full-replica-could-not-be-promoted.md) |
+| A block that rots in the replica | Rounds now mend it: [1643](bugs/1643-rounds-left-a-replicas-lost-blocks.md) |
+| A restore of the promoted cluster, from a backup of before the promotion | It held with `map.known`. **Without, the old source overwrote it:** [1644](bugs/1644-a-restore-forgot-a-promotion.md) |
+| `promote --salvage` after an accepted loss, with a round cut off, and then the way back | It gave the whole moment and exited 1. The old source's state was kept. |
+| A loss that took the replica's last moment, with the source still there | The promotion was refused, and the next round made up for it. |
+
+These were only read, and left as they are:
+
+- A volume counts promotions against one other cluster. With three clusters, a stale command can so make a replica of a promoted volume, if no engine has that attached. A `diverged` snapshot then keeps its writes.
+- A rollback that cannot get room keeps its volume closed, and neither that nor its snapshot can be deleted meanwhile. The snapshot can still be exported and cloned.
+- Two rollbacks at once, in each order of their steps, and one that wakes after another has taken over. Only the last can open the volume.
+
+## What the simulator has, and what `chaos` has
+
+| | it is | tested by |
+|---|---|---|
+| Who may close, attach, follow and promote | a rule of the map, which no message's timing can change | `rules/map/tests/rewrites.rs` |
+| A list of changes has every write above the cuts | a rule of the servers | the simulator, in every seed with snapshots |
+| Once a tool has attached, that list is final, and no write of a user or an earlier tool lands | a rule of the servers and the map | the scenario in `rigs/sim/tests/sim/rollbacks.rs`: 128 timings, with each pair of eight faults. No random plan has it |
+| Copying the blocks, resizing, rounds, bases, promotions and the way back | the commands' loops | `chaos --mixed copies` |
+
+The simulator names each write by its bytes, so it cannot write old bytes back. Its tool writes new ones, and the check is that every block is the last tool's or from before the cut.
+
+`copies` is a load of its own, since a second cluster in `full` would have slowed the tests that limit waits. One run through the 24 usual faults, on three crowded cores, imported 20 increments and checked 25 rollbacks, 24 promotions and 24 `diverged` snapshots.
+It killed 79 commands, and every check passed.

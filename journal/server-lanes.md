@@ -122,7 +122,7 @@ Set `threads` if a server shares its host with a database, or with servers under
 
 The manual gives the outline, and leaves these to the code.
 
-- Rule 55: A server's **table** gives every shard a lane, and is fixed for the incarnation. The shards that it should lead when it starts are dealt round, and so are the others that it stores. One that arrives later goes by its number, which is less even until the next start. A hello names a lane and the table that the caller goes by. If that is not the server's, the process answers with its own, and the caller replaces all its links with that server. A lane has one link with each lane of a partner that has one of its shards.
+- Rule 62: A server's **table** gives every shard a lane, and is fixed for the incarnation. The shards that it should lead when it starts are dealt round, and so are the others that it stores. One that arrives later goes by its number, which is less even until the next start. A hello names a lane and the table that the caller goes by. If that is not the server's, the process answers with its own, and the caller replaces all its links with that server. A lane has one link with each lane of a partner that has one of its shards.
 
 | Rule | From the reports |
 |--:|---|

@@ -75,7 +75,7 @@ Under four writers, `snapshot create` took 37 to 43 ms, and at most 53. No write
 
 ## Tried against it
 
-A second tester put four servers under three NBD writers, a quarter of whose writes were zeros. Meanwhile snapshots were taken, exported, read over NBD and deleted in random order, the volume shrank and grew, and some commands were killed.
+An independent test put four servers under three NBD writers, a quarter of whose writes were zeros. Meanwhile snapshots were taken, exported, read over NBD and deleted in random order, the volume shrank and grew, and some commands were killed.
 Each snapshot had to hold a prefix of each writer's writes, from between its command's start and end, and never to change. Each writer also read the live volume back.
 
 | faults, one after another | writes | snapshots | read in full |

@@ -15,7 +15,7 @@ Cells are commits a second, and the longest wait of any writer in ms. Each step 
 | a statement that wrote before skips the shared lock | 565, 639; 85 | 404, 486; 104 | 97, 97; 563 |
 | **a lost claim concedes too** (kept) | 456, 500; 107 | 202, 231; 125 | 109, 165; 484 |
 
-The last two rows did not run in turn, and differ by no more than that machine did. [Performance](../docs/performance.md#sqlite) has figures from a quiet one.
+The last two rows did not run in turn, and differ by no more than that machine did. [The record of 0.4.0](figures-of-0.4.0.md#sqlite-in-the-release) has figures from a quiet one.
 
 - **The claim** is one field of the control block. It is made after 50 ms in which another has committed, and honoured for 250 ms, since the claimant may be asleep in its busy timeout.
   A claimant that has given up costs the next writer that long, once. A whole queue lost on paper: each member would sleep for up to 100 ms when its turn came.

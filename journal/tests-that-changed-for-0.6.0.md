@@ -1,6 +1,6 @@
 # The tests that changed for 0.6.0
 
-A fault test may be replaced only by one as strict. These verdicts come from reading each diff since 5f34b55b, by someone who wrote none of them.
+A fault test may be replaced only by one as strict. These verdicts come from an independent review of each diff since 5f34b55b.
 The names of all tests were compared too. Only the one that was mended was run for this.
 
 ## Weaker in some respect
@@ -18,7 +18,7 @@ The names of all tests were compared too. Only the one that was mended was run f
 | The mixed load and the staged tests of `tests/chaos` | Shards with many busy blocks. The same 128 stripes now lie in 320 shards, not 32. | It is what `init` gives. One run of damage keeps 32, and `chaos`'s first load keeps its own. |
 | `accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy` | That any block is served with no `recover`. It would have passed had the merge lost them all. | A killed server's last 0.1 s of writes are in doubt (127). **Mended:** `that_copy_needs_no_recover…` has the old assertion, for a partner that rested before its kill. |
 
-Four more changed after this reading, and nobody else has checked them. `an_outdated_mirror_serves_only_once…`, `a_frozen_server_that_was_declared_lost…` and `a_volume_gains_zeros…` killed a server
+Four more changed after this reading, and were not a part of it. `an_outdated_mirror_serves_only_once…`, `a_frozen_server_that_was_declared_lost…` and `a_volume_gains_zeros…` killed a server
 just after its last write, and expected that write after an accepted loss. It now needs `recover` (127), so they rest first, and keep every assertion. So do the set-ups of `tools::answers` and `chaos::cut_off`, four of whose tests failed when they ran quickly. A test of `top` ends its lost block by a write, as a discard is refused (1018).
 
 ## As strict
@@ -40,7 +40,7 @@ The simulator's audit has lost two excuses, and `check_lost_commits` is new. An 
 
 ## A second reading
 
-It covers what changed after the first, from 5f34b55b up to the window of notes. Its reader wrote none of these changes, and judged them by their diffs.
+It covers what changed after the first, from 5f34b55b up to the window of notes. It was independent of these changes, and judged them by their diffs.
 
 | test | verdict |
 |---|---|
@@ -61,7 +61,7 @@ It covers what changed after the first, from 5f34b55b up to the window of notes.
 
 ## A third reading
 
-It covers what the second reader wrote, and what came later. This reader wrote none of these, and judged them by their diffs too.
+It covers the tests that the second review added, and what came later. It was independent of these, and judged them by their diffs too.
 
 | test | verdict |
 |---|---|
@@ -70,13 +70,13 @@ It covers what the second reader wrote, and what came later. This reader wrote n
 | The store leaves no space behind | Its bounds stay for format 4. Format 5 may take twice the journal's pages, which is [padding's real price](short-heads.md#what-padding-costs). |
 | The simulator after [1410](bugs/1410-a-commit-was-judged-after-a-later-fault.md) and 1461, and a write that is applied once in a shard | As strict. The same condition is judged sooner, a twin now has its original's course, and the old check is back outside snapshots. |
 
-Nobody else has read the coordinators' simulated crash that leaves the kernel running, or the promise check's new episodes.
+This reading did not cover the promise check's new episodes, or [the coordinators' simulated kill](#checkers-that-nobody-had-read).
 
-`a_restore_takes_the_blocks_that_only_a_third_holder_has` later got the rest of `let_disks_note_their_commits` too. It had killed the servers just after its last writes, and 127's rule then left those to `recover`. Nobody else has read that change.
+`a_restore_takes_the_blocks_that_only_a_third_holder_has` later got the rest of `let_disks_note_their_commits` too. It had killed the servers just after its last writes, and 127's rule then left those to `recover`. It is narrower as the other rests are, and keeps its assertions.
 
 ## A fourth reading
 
-This reader wrote none of these either.
+This review was independent too.
 
 | test | verdict |
 |---|---|
@@ -87,7 +87,7 @@ This reader wrote none of these either.
 
 ## With clones, backups, roles and the early verdicts
 
-Each reader had written none of what they read.
+Each review was independent of what it read.
 
 | test | verdict |
 |---|---|
@@ -95,10 +95,54 @@ Each reader had written none of what they read.
 | `postgres/space.rs` | **Weaker.** `DROP DATABASE` must free the database's size, and no longer 1 MiB a fork. The two tests of a full volume run only without cells. |
 | `pg_truncate_fails_on_a_full_volume.py` | The same assertions, with more ballast. |
 | Two of the simulator's `bad_links` | As strict. Their proof of `LatePartnerFails` runs without the new rule, which catches the same fault. |
-| The audit's mirrors that differ | As strict, over three scans in place of two. |
+| The audit's mirrors that differ | **Weaker, and rightly.** The same difference in two scans 4 s apart was a finding, which was [bug 1560](bugs/1560-an-audit-met-a-marker-twice.md). It now takes a third, 4 s after the second. An audit scans until nothing is open, so it still finds every lasting difference. |
+| The choice of pages in `a_restore_takes_the_blocks_that_only_a_third_holder_has` | As strict. It looks for pages that meet the old set-up's assertion, makes that assertion again, and demands the same blocks. |
 | The simulator's checks of durability and history | They pass over a clone's inherited version, and over no other. |
 | `snapshots/timings.rs` | **Looser:** it takes a read-ahead for a flash read. It is a measurement. |
 | 830's case | It had moved to tmpfs, which was weaker, and is back on a disk. |
 | The tests of 416, 1079 and 1093 | Stricter. |
 
-Nobody else has read the choice of pages in `a_restore_takes_the_blocks_that_only_a_third_holder_has`, or verified the additions to `chaos --mixed`.
+## With PostgreSQL's reserve
+
+`postgres/space.rs` runs its two tests of a full volume with cells again. `large_slrus_are_stored_once…` and `a_start_leaves_kept_wal…` now first write the four chunks of WAL that [the reserve](bugs/1660-a-table-that-filled-the-disks.md) holds back,
+and keep their bounds. Other tests now write up to eight more chunks before one is used again, so fewer of them get that far.
+
+## The last reading
+
+It was independent, and covers every change to a test or a checker since 701cbfb8, but for the promise check's new episodes. The mends were made by the same reader.
+
+| test | verdict |
+|---|---|
+| Simulator: `OutcomeUnknown` is excused for a deleted clone | **Weaker, and mended.** A node that gave that for every such write would have passed. `a_first_try_at_a_deleted_clone_is_still_known_to_have_failed` now demands the refusal. |
+| Simulator: `has_all_seen` passes over deleted volumes | **Wider than its cause, and mended.** A disk that lacked only a deleted plain volume's writes could go on with no operator. It now passes over deleted clones alone. |
+| Simulator: a snapshot may lose a block whose good copies were all on servers that had been given up | **Wider than its cause, and mended.** The excuse lasted for the rest of the run. It now ends once the pair has good copies again. Like the one for failed reads, it still covers that block's number in every snapshot. |
+| Simulator: the last flatten is tried twice | As strict. It gets one more try, only beside a missing mirror and after health has returned, and must then succeed. |
+| Simulator: a hint opens its clone first | As strict. The library can give no other hint. |
+| `fill_reserve` in two tests of PostgreSQL | As strict on reuse and on freeing, whose bounds are the same. They no longer bound the first 64 MiB of old WAL, which is the reserve. |
+| `postgres/space.rs`, `stored_data.rs`, `guest/encrypted_disk.py` | Stricter. The old tests keep their assertions, in functions that new ones share. |
+| The cases of [1046](bugs/1046-a-kept-copy-holds-shrinks-up.md) and [1087](bugs/1087-a-server-that-took-the-backup.md) | **Weaker.** They demanded a grow, and service, with no operator, and were expected failures. Both waits remain, as ending them would risk old blocks. The cases now demand that the printed advice ends them, and then every block. 1046's advice at first failed if a snapshot had the lost block, which is now a third form. |
+| The judge's `Court` in `health/tests.rs` | As strict, with the same assertions. Each of its reports now answers a judgement of that very instant, so only two scenarios of the simulator meet 1670's rule. |
+| Simulator: reports are spaced, and can wait out a cut | Stricter. The spacing is the product's own. |
+| 815's case, beside its first form `apart` | Stricter. It has the same sizes and sleeps, also cuts the followers' tunnels, and demands the refusal and that the order was held back. |
+| Promise check: V10's episodes wait until every server leads a shard | As strict. The limits are the same, and that share is a new demand. The old form laid a hand-over's end of hits to the coordinator. |
+| Promise check: rollbacks are killed sooner | Stricter. Two in three now have a time limit, where half had. |
+| The simulator's gatherers | They are as they were, since 1720's fix was taken back. |
+| Promise check: `may_shrink` | As strict. It spares a conditional write's version only in the blocks that a shrink has cut off, as it did in the elastic volume, and only the new episodes' volumes have such. |
+| Promise check: each episode once | As strict. Only an episode that was skipped or never begun is offered again, and every round's failures count. |
+
+### Checkers that nobody had read
+
+| checker | verdict |
+|---|---|
+| `chaos --mixed`: snapshots and clones | **One gap, mended.** A snapshot had to have the writes from before it, and could have any from after. It now has both bounds. A run also passes if every flatten is refused for a missing mirror, or every list of changes for a loss. `tests/snapshots` demands both. |
+| `chaos --mixed copies` | Sound. A wrong image gets no second try. A failed command or read is tried again for 120 s, so it does not show a needless failure that passes. |
+| The coordinators' simulated kill | Sound. It drops unsynced writes as a power cut does, and keeps the watermarks, which is the worse case for them. It lacks a start that reads an unsynced record and then loses power. A real start replaces its log before it adds to it. |
+| The promise check's `power_cut` | Sound for files' contents. Its file system takes a rename, a new file or a new length for durable at once, so it cannot find a missing sync of a directory. A sync there also covers the writes that arrive during it. Its count of unsynced writes is printed, and not demanded. |
+
+### Split rot waits for the mirrors
+
+`promises_hold_through_damage` once had calls of 14 s in `split-in-absence`, with no wrong answer. A server was put out just as the rot was made, probably for the rig's own pause.
+Its partner was killed 0.6 s later, while 14 shards had no other copy in sync. That is two faults, and P6 promises nothing for them. The three kinds of split rot now wait until every shard has both mirrors.
+
+An independent reading found the test wrong, and the new one as strict in every limit and check. It is weaker in that a fault no longer meets such a resync by chance, and that repairs go on during the wait.
+A verdict that comes just after the wait could still fail it. Six runs of the three kinds passed, but none was made to have that long pause.

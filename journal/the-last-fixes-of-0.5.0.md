@@ -37,7 +37,7 @@ The second fix of [1089](bugs/1089-credit-stayed-at-its-least.md) is the likelie
 - The changelog's steps 12 to 14 were followed from the three older releases, and PostgreSQL's from 0.3.0 and 0.4.0, stopped and killed, all to 77e02035.
 - The weak tests that the last entry names are tightened, but for the lone page of format 1, the keepalives before an audit and seed 26771. So are 204's test and that of a nominee.
 - `promises_hold_through_an_upgrade` passed from a2ec272c to the final cluster code.
-- The review's cases ran once. At 96c69ea6, 57 of 60 held of the guards and PostgreSQL's, and 82 of 86 of 1, 2, 33, 5, 70, 74 and 92. Of the rest below 800, and 90, 33 of the first 36 held before time ran out.
+- The review's cases ran once. At 96c69ea6, 57 of 60 held of the guards and PostgreSQL's, and 82 of 86 of 1, 2, 33, 5, 70, 74 and 92. Of the rest below 800, and 90, 33 of the first 36 held before the run was stopped.
   Those of 80, 81, 84, 85, 88, 89 and 91 ran a few fixes earlier, and only 815's and 847's are unsettled there.
 
 | cases that failed | why |

@@ -88,7 +88,7 @@ It now lets the write end, and puts the later heads back. It fails with `disk-be
 
 ## Tried against it
 
-A second tester cut the power of two to four servers, and often of the coordinators too, under a node that checked every answer. All directories were on `powerfs`, which keeps, loses or tears each unsynced write.
+An independent test cut the power of two to four servers, and often of the coordinators too, under a node that checked every answer. All directories were on `powerfs`, which keeps, loses or tears each unsynced write.
 Each server's flush first slept for 10 to 80 ms. That widens the time between a flush and its seal, and lets [commits overlap](commits-in-flight.md#tried-against-it). A quarter of the starts lost their power again. After each round all blocks were read.
 
 | among 326 rounds | |

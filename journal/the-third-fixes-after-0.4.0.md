@@ -39,11 +39,11 @@ It did not try the others.
 
 ## Not checked
 
-- No new tester has tried 1018, 1062 to 1065, 1071 to 1073, 1076, 1085, 1086, 1089, 1095, 805's last fix or 1074's second one.
+- No independent test has tried 1018, 1062 to 1065, 1071 to 1073, 1076, 1085, 1086, 1089, 1095, 805's last fix or 1074's second one.
 - The new cases of the coordinators and of `recover` ran two to eight times, not 20.
 - 1071 to 1073, 1085, 1089 and 453 were staged only in the simulator.
 
-## What second readers found weaker, and is still so
+## What reviews found weaker, and is still so
 
 - The simulator no longer demands a lone page of format 1 whose second copy a fault has taken. It sends keepalives before every audit; a real server lists a dead, resting node's grants for about 100 s.
   The new test of that does not check that a recall unlists them.

@@ -97,7 +97,7 @@ Two runs made 14 clones, 12 increments of clones whose chains were imported, 8 r
 
 ## Tried against it
 
-A second tester ran random commands on up to six related volumes and nine snapshots, each volume behind two NBD gateways with small caches, and compared every read with a model.
+An independent test ran random commands on up to six related volumes and nine snapshots, each volume behind two NBD gateways with small caches, and compared every read with a model.
 The commands were writes, zeros, snapshots, clones, resizes, rollbacks, deletions, increments, and flattens under writes, which were first killed.
 
 | faults | clones | flattens | rollbacks | whole images compared |

@@ -5,7 +5,7 @@ Seed 6000003362, one of 100,000 at 7e17964b, turned a saved block into zeros on 
 1. A resync is loading a block when a write of it arrives. The copy is dropped, since the write replaces it.
 2. The newcomer stores that write over nothing, or over an old version. It joins before the write has committed.
 3. It takes over, restarts before the floor has risen, and cannot read the write.
-4. Rule 48 undoes the write to what it replaced **on that disk**. The saved version was never there.
+4. Rule 45 undoes the write to what it replaced **on that disk**. The saved version was never there.
 
 A resync already waited for the writes that were pending when it began, for this reason. Since a35ef59e it also waits for each write that takes a copy's place.
 So on a complete disk, a write above the floor replaced the same version as on the primary. By its code, release 0.3.0 has the bug too.

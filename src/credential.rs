@@ -82,6 +82,9 @@ pub struct User {
     #[arg(value_parser = parse_name)]
     name: String,
     /// How long it lasts, such as 90d [default: until it is revoked]
+    // Ends a forgotten credential by itself. Off, as a database stops when its own runs out. Give
+    // it to people, and where renewal is routine. See journal/authentication.md and
+    // journal/bugs/1210-nothing-warned-of-an-expiry.md.
     #[arg(long, value_name = "T", value_parser = parse_time)]
     valid_for: Option<Duration>,
 }

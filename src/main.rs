@@ -70,7 +70,7 @@ enum Command {
     /// Make, list, resize and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
-    /// Take, list and delete snapshots of volumes
+    /// Take, list and delete snapshots, and roll a volume back to one
     #[command(subcommand)]
     Snapshot(snapshot::Command),
     /// Issue, list and revoke credentials

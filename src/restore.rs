@@ -158,7 +158,10 @@ fn cautions(plan: &Plan) -> Vec<String> {
     let Findings { recovered, grown, empty, importing, shrinking, doubtful_snapshots, .. } =
         &plan.findings;
     let volumes = [
-        ("volumes that nothing names, sized to their last block, and perhaps not whole", recovered),
+        (
+            "volumes that nothing names, or that a tool was still writing, and perhaps not whole",
+            recovered,
+        ),
         ("volumes that are now sized to their last block", grown),
         ("volumes with no blocks, which may have been deleted since the backup", empty),
         ("imports that no server saw finish, which must be run again", importing),

@@ -45,6 +45,7 @@ pub fn run(Options { all, wait }: Options, global: &Global) -> Result<()> {
         servers(&status, all),
         reads_ahead(&status),
         others(&status),
+        upgrade(&status),
     ];
     let sections = Vec::from_iter(sections.into_iter().filter(|section| !section.is_empty()));
     global.print(&status, sections.join("\n\n"))?;
@@ -216,6 +217,13 @@ fn others(status: &Status) -> String {
     );
     let volumes = or_dash(status.volumes.as_ref().map(Vec::len));
     format!("{table}\n\nvolumes: {volumes}   database nodes: {}", status.database_nodes)
+}
+
+/// Empty unless one is under way.
+fn upgrade(status: &Status) -> String {
+    let upgrade = status.upgrade.as_ref();
+    let upgrade = upgrade.filter(|it| it.target > it.version || it.releases.len() > 1);
+    upgrade.map(ToString::to_string).unwrap_or_default()
 }
 
 /// A state's name, the same as in the JSON.

@@ -28,6 +28,7 @@ pub struct Options {
 }
 
 /// The servers' settings that can be given as flags. The cluster file has more.
+// The fields of `ClusterFile` say what each gains, why it is off and when to set it.
 #[derive(clap::Args)]
 pub struct Settings {
     /// Each server's cache RAM [default: 256MiB]

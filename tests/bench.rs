@@ -362,6 +362,14 @@ fn only_administrators_join_a_run_and_their_tallies_add_up() {
     assert!(count(&report, "write") > 0);
     assert_eq!(total(&report, "/writes_per_s"), count(&report, "write"));
     assert_eq!(report["audit"]["database_nodes"], 2);
+    assert_eq!(report["node_hosts"], serde_json::json!([address.ip(), address.ip()]));
+    let phases = report["phases"].as_array().unwrap();
+    let names = Vec::from_iter(phases.iter().map(|it| it["name"].as_str().unwrap()));
+    assert_eq!(names, ["filling", "warming up", "measuring"]);
+    let of_node = |node, field| number(&report, &format!("/phases/2/nodes/{node}/{field}"));
+    let of_both = |field| (of_node(0, field) + of_node(1, field)) as u64;
+    assert_eq!(of_both("all_reads_us/count"), count(&report, "all_reads"));
+    assert_eq!(of_node(0, "seconds").max(of_node(1, "seconds")), number(&report, "/seconds"));
     for mut node in nodes {
         assert!(node.wait().unwrap().success());
     }

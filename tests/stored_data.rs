@@ -31,6 +31,7 @@ const DEPOSED: &str = "5184592-deposed";
 const DEGRADED: &str = "5184592-degraded";
 const OUTRUN: &str = "5184592-outrun";
 const UNSEALED: &str = "0.4.0-unsealed";
+const INCREMENTS: &str = "0.6.0-increments";
 /// Where an archive has its hosts' notes, which belong among the credentials.
 const NOTES: &str = "host-notes";
 /// More than flash holds, so that both tiers have some.
@@ -39,13 +40,20 @@ const REWRITTEN: Range<u64> = 400..450;
 const DISCARDED: Range<u64> = 450..500;
 const FAR: Range<u64> = 1 << 32..(1 << 32) + 20;
 
+/// Runs of blocks in a volume of 1 MiB, each with the round that wrote it. The rest are zeros.
+type Rounds = &'static [(Range<u64>, u32)];
+const EXPORTED: Rounds = &[(0..10, 0), (100..110, 0)];
+const AFTER_SNAPSHOTS: Rounds = &[(0..15, 3), (15..20, 1), (20..45, 2)];
+
 macro_rules! archives {
     (
         clusters { $($cluster:ident: $cluster_file:literal, $check:ident;)* }
         exports { $($exports:ident: $exports_file:literal;)* }
     ) => {
-        const TESTED: &[&str] =
-            &[$($cluster_file,)* $($exports_file,)* UNRELEASED, DEPOSED, DEGRADED, OUTRUN, UNSEALED];
+        const TESTED: &[&str] = &[
+            $($cluster_file,)* $($exports_file,)*
+            UNRELEASED, DEPOSED, DEGRADED, OUTRUN, UNSEALED, INCREMENTS,
+        ];
 
         $(mod $cluster {
             #[test]
@@ -89,6 +97,9 @@ archives! {
         stopped_5f34b55b: "5f34b55b", assert_whole_after_events;
         killed_5f34b55b: "5f34b55b-killed", assert_whole_after_events;
         degraded_5f34b55b: "5f34b55b-degraded", assert_whole_after_lone_writes;
+        stopped_0_6_0: "0.6.0", assert_whole_after_events;
+        killed_0_6_0: "0.6.0-killed", assert_whole_after_events;
+        snapshots_0_6_0: "0.6.0-snapshots", assert_whole_with_snapshots;
     }
     exports {
         exports_of_5184592_import: "5184592-exports";
@@ -97,6 +108,7 @@ archives! {
         exports_of_0_4_0_import: "0.4.0-exports";
         exports_of_0_5_0_import: "0.5.0-exports";
         exports_of_5f34b55b_import: "5f34b55b-exports";
+        exports_of_0_6_0_import: "0.6.0-exports";
     }
 }
 
@@ -169,6 +181,37 @@ fn a_running_store_takes_its_new_format_only_when_the_upgrade_is_finalized() {
     assert_whole(&cluster);
 }
 
+#[test]
+fn status_names_the_finalize_for_which_a_snapshot_is_refused() {
+    let dir = unpack("5f34b55b");
+    put_back_host_notes(dir.path());
+    let cluster = TestCluster::in_dir(dir, &Spec::default());
+    cluster.onecopy("snapshot create db@early").fails("see `onecopy status`");
+    let status = || cluster.onecopy("status").ok();
+    eventually("it names the step", || status().contains("next: `onecopy upgrade finalize`"));
+    eventually("it is finalized", || cluster.onecopy("upgrade finalize").output().status.success());
+    eventually("it names no version", || !status().contains("cluster version"));
+}
+
+#[test]
+fn increments_of_0_6_0_import() {
+    let (dir, cluster) = (unpack(INCREMENTS), TestCluster::start(2));
+    let chain = ["full", "first", "second"].map(|it| dir.path().join(it));
+    chain.iter().fold(cluster.onecopy("volume import db"), Onecopy::arg).ok();
+    assert_rounds(&cluster, "db", EXPORTED);
+}
+
+#[test]
+fn a_chain_of_backups_that_0_6_0_began_goes_on() {
+    let dir = unpack("0.6.0-snapshots");
+    put_back_host_notes(dir.path());
+    let cluster = TestCluster::in_dir(dir, &Spec::default());
+    let [first, later] = ["first.backup", "later.backup"].map(|it| cluster.dir().join(it));
+    cluster.onecopy("volume export db --since").arg(&first).arg(&later).ok();
+    cluster.onecopy("volume import copy").arg(&first).arg(&later).ok();
+    assert_rounds(&cluster, "copy", AFTER_SNAPSHOTS);
+}
+
 fn unpack(archive: &str) -> TempDir {
     let (dir, archive) = (scratch(), format!("{ARCHIVES}/{archive}.tar.gz"));
     let mut tar = Command::new("tar");
@@ -201,12 +244,7 @@ fn check_exports(archive: &str) {
     cluster.onecopy(&format!("volume import saved{size}")).arg(dir.path().join("stream")).ok();
     cluster.onecopy(&format!("volume import piped -{size}")).stdin(&stream).ok();
     for name in ["file", "saved", "piped"] {
-        let volume = open(&cluster, name);
-        assert_eq!(volume.blocks(), 128);
-        assert_holds(&volume, 0..10, 0);
-        assert_zeros(&volume, 10..100);
-        assert_holds(&volume, 100..110, 0);
-        assert_zeros(&volume, 110..128);
+        assert_rounds(&cluster, name, EXPORTED);
     }
 }
 
@@ -218,6 +256,18 @@ fn open(cluster: &LocalCluster, name: &str) -> Volume {
 fn assert_zeros(volume: &Volume, blocks: Range<u64>) {
     let pages = volume.read_many(blocks).unwrap();
     assert!(pages.iter().all(|page| page.iter().all(|&byte| byte == 0)));
+}
+
+#[track_caller]
+fn assert_rounds(cluster: &LocalCluster, name: &str, rounds: Rounds) {
+    let (volume, mut checked) = (open(cluster, name), 0);
+    assert_eq!(volume.blocks(), 128);
+    for (blocks, round) in rounds {
+        assert_zeros(&volume, checked..blocks.start);
+        assert_holds(&volume, blocks.clone(), *round);
+        checked = blocks.end;
+    }
+    assert_zeros(&volume, checked..128);
 }
 
 fn assert_whole(cluster: &LocalCluster) {
@@ -269,6 +319,21 @@ fn assert_whole_after_events(cluster: &LocalCluster) {
     let resized = Control::new(cluster.file()).volume("resized").unwrap();
     assert_eq!((resized.blocks, resized.compression, resized.victim_cache), (256, true, false));
     assert!(resized.ram_limit.is_some());
+}
+
+fn assert_whole_with_snapshots(cluster: &LocalCluster) {
+    assert_rounds(cluster, "db", AFTER_SNAPSHOTS);
+    assert_rounds(cluster, "db@first", &[(0..40, 0)]);
+    assert_rounds(cluster, "db@last", &[(0..10, 0), (10..20, 1), (20..50, 2)]);
+    assert_rounds(cluster, "flat", &[(0..5, 7), (5..40, 0)]);
+    for name in ["thin", "thin@now"] {
+        assert_rounds(cluster, name, &[(0..5, 4), (5..10, 0), (10..20, 1), (20..50, 2)]);
+    }
+    for name in ["thinner", "thinner@now"] {
+        assert_rounds(cluster, name, &[(0..3, 4), (3..8, 5), (8..10, 0), (10..20, 1), (20..50, 2)]);
+    }
+    let client = Client::connect(cluster.file(), Options::default()).unwrap();
+    assert!(client.volume("db@gone").is_err());
 }
 
 fn put_back_host_notes(dir: &Path) {

@@ -57,11 +57,14 @@ def run(*command: object, text: str | None = None) -> str:
     return done.stdout
 
 
-def busy_seconds() -> float:
-    """Of the cores that PostgreSQL and pgbench have."""
-    rows = (line.split() for line in Path("/proc/stat").read_text().splitlines())
-    own = (row for row in rows if row[0].removeprefix("cpu") in DATABASE.split(","))
-    return sum(int(ticks) for row in own for ticks in row[1:4] + row[6:8]) / os.sysconf("SC_CLK_TCK")
+def cpu_seconds(pid: str) -> float:
+    """Of a process and all its children, live or ended. Others may use the same cores."""
+    try:
+        ticks = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:15]
+        children = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    except OSError:
+        return 0
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK") + sum(map(cpu_seconds, children))
 
 
 @contextlib.contextmanager
@@ -111,17 +114,24 @@ class Instance:
         rows = dict(row.split("|") for row in self.sql("TABLE onecopy_stats" * self.is_on_volume).split())
         return [int(rows.get(name, 0)) for name in READS]
 
+    def busy_seconds(self) -> float:
+        """Of PostgreSQL, and of the clients that have ended."""
+        # Until a backend is reaped, it could be missed on its way to its parent's count.
+        self.sql("SELECT pg_sleep(0.1)")
+        postmaster = (self.directory / "postmaster.pid").read_text().split()[0]
+        return cpu_seconds(postmaster) + sum(resource.getrusage(resource.RUSAGE_CHILDREN)[:2])
+
     def pgbench(self, clients: int, script: str) -> tuple[float, str]:
         """Transactions a second, and a note on their CPU time and on who answered."""
         self.sql("CHECKPOINT")
         threads, before = min(clients, max(2, len(CORES) // 8)), self.reads()
         line = f"-n -M prepared {SCRIPTS[script]} -c {clients} -j {threads} -T {self.seconds} postgres"
         commit = "PGOPTIONS=--synchronous_commit=" + ("local" if script == "tpcb-local" else "on")
-        busy = busy_seconds()
+        busy = self.busy_seconds()
         found = re.search(r"tps = ([\d.]+)", run("env", commit, "pgbench", "-h", self.directory, *line.split()))
         if not found:
             sys.exit(f"{clients} clients took the whole run to connect; raise --seconds")
-        cpu = f"{1e6 * (busy_seconds() - busy) / self.seconds / float(found[1]):.0f} us of CPU"
+        cpu = f"{1e6 * (self.busy_seconds() - busy) / self.seconds / float(found[1]):.0f} us of CPU"
         reads = [now - then for now, then in zip(self.reads(), before)]
         note = f", {sum(reads) / self.seconds:.0f} pages/s, {reads[0] / sum(reads):.0%} from RAM" if any(reads) else ""
         return float(found[1]), cpu + note

@@ -10,4 +10,4 @@
 
 **Test.** `a_new_connection_gets_the_size_of_a_resize_that_its_gateway_has_missed`.
 
-Found by a tester of the clients and connectors.
+Found by a test of the clients and connectors.

@@ -49,7 +49,7 @@ The cases of 1047, 1050 and 1090 run both plain and `traced`, so that they still
 **Left.** `sqlite3_reset` calls the profiler before it ends a statement, so that script with `reset` is expected to fail. A query that fails beside a cursor is passed over.
 Any trace or profiler of the program's displaces ours, and an authorizer can deny the query. Setting ours again at each lock would end a program's `sqlite3_trace`, which nothing can detect or put back.
 
-**A promise that it narrows.** 0.4.0's manual said that the extension sets no hook. The test of that now takes the profiler away first, and still allows no other. A second reader found it less strict by just that.
+**A promise that it narrows.** 0.4.0's manual said that the extension sets no hook. The test of that now takes the profiler away first, and still allows no other. A review found it less strict by just that.
 A `sqlite3_trace` or profiler that an earlier automatic extension sets is switched off. If an authorizer denies the query, its message stays after a write that succeeded.
 
 ## Under a trace, and at a reset

@@ -51,4 +51,4 @@ At first that file kept a start from succeeding on a full XFS. It now draws on t
 
 **Cost.** A new file, which earlier releases ignore and never wrote. Writes that such a mirror had truly missed need `recover`, as beside a replaced disk.
 
-**Left,** by reading, and not staged. A salvage by 0.3.0 or 0.4.0 left no trace, so such a mirror still vouches. The README lists that under 115.
+**Left,** by reading, and not staged. A salvage by 0.3.0 or 0.4.0 left no trace, so such a mirror still vouches. [The open bugs](README.md) have that under 115.

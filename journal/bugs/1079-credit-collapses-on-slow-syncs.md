@@ -68,3 +68,14 @@ These are the longest waits in the simulator, in seconds:
 
 With far more than 128 writers for a lane, the others wait until the cut has shown its result. `hundreds_of_writers_to_one_lane_are_not_held_back_as_all_syncs_turn_slow` is expected to fail.
 A first cut can also pass for a queue, as fewer writes wait for the commit before their own. With 300 writers on three servers of two lanes and syncs of 600 ms, three of twelve runs took 5.5 to 6.2 s.
+
+Two more changes were tried in that test's scenario, and left out. Cells are the longest wait in seconds, in one seed.
+
+| writers | 100 | 300 | 500 | 1,000 |
+|---|--:|--:|--:|--:|
+| as it is | 2.5 | 5.1 | 5.6 | 6.4 |
+| A lane lets 512 in while no write ends, and not 128 | 2.5 | 3.1 | 6.1 | 4.9 |
+| A cut that shows a slower disk gives back eight times what was open, and not twice | 2.5 | 5.1 | 5.6 | 5.5 |
+| both | 2.5 | 3.1 | 6.7 | 4.9 |
+
+The first would make the expected failure pass, but 500 writers wait longer than before, so it only moves the worst case. It would also put 512 writes before a disk that is slow by its rate, which we did not run.

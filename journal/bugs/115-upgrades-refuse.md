@@ -47,7 +47,7 @@ A wider search found five seeds that failed. None gave a wrong page, and each is
 | 35185, 1000009010 | One disk was replaced, and the other undid a rotten write. The lone copy was the version that it had kept, which the checker did not count as one of format 1. | The checker counts kept versions, as lone copies and as second ones. |
 | 32257, 37617 | An older clone took the mirror's place, which the checker did not see as a replaced disk. | It excuses the unconfirmed blocks that an admitted clone lacks. |
 
-The second row showed issue 382. `recover` read the bytes under a missing version, which are the undone write's, and never the version that was kept.
+The second row showed bug 382. `recover` read the bytes under a missing version, which are the undone write's, and never the version that was kept.
 It now asks for the lost version first, and for any bytes if that gives none, so a rotten kept copy hides nothing. Two copies for a server would have changed
 `--save`'s names and `--restore-from`. A test of the store shows it; it was not run on real servers.
 

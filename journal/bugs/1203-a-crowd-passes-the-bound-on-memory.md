@@ -28,3 +28,5 @@ With 12 busy loops on the cluster's core, a server's open files rose from 300 to
 
 **Left.** The plain form also demands that no call fails, and in a full run of the tests on a crowded host 51 of its nodes could not open the volume, at 178 MiB. That is [a crowd with no CPU to spare](../a-crowd-of-nodes.md#left), so it is listed under 310.
 Its reading phase, run in turn on such a host, collapsed once in two runs before the loans and the turns, and in the one run with them. With its files in memory and calmer cores, the newer build read 383,000 blocks with no error.
+
+In one full run of the tests at e0f0133f, the starved form failed: a server peaked at 199 MiB of 196, with no wrong answer. The same code had 188 in the run before. We have not traced it, and the test is unchanged.

@@ -24,3 +24,4 @@ They are marked by clearing their count of runs. Remembering their addresses los
 **Test.** `sqlite_failed_write_beside_a_blob.py`.
 
 **Left.** A handle that is opened after the transaction's first write, beside a cursor, or on a connection with temporary tables, cannot be told from a table's. A failed write to a virtual table beside it can still end the connection.
+With a temporary table, 22 of that script's 224 cases did so, and after an earlier write 11. None lost a write or gave a wrong answer, so [the manual](../../docs/sqlite.md) has it, and the known issues do not.

@@ -13,5 +13,5 @@ Only raising the bound on accepted losses would have ended the refusal, but left
 
 **Tests.** `a_restore_after_a_crash_in_a_merge_names_the_risk_and_no_node_stops_the_shard` on real processes, `a_merge_that_was_cut_short_is_a_risk_and_is_made_again` and `no_block_has_a_version_that_its_shard_has_skipped`.
 
-**Tried against it.** The new test of the survey might take an ordinary crash for a merge. A second tester killed every process under two NBD writers, on a volume and its clone, and restored from a backup that had neither the snapshot nor the clone.
+**Tried against it.** The new test of the survey might take an ordinary crash for a merge. An independent test killed every process under two NBD writers, on a volume and its clone, and restored from a backup that had neither the snapshot nor the clone.
 Half of the 8 runs had two tiers, and half had restarted a server within 3 s before. No plan named a risk, and every acknowledged write was there.

@@ -1,6 +1,6 @@
 # 1290: a deleted volume hid a spoiled write
 
-**Found by** a test of [1029's fix](../reading-writes-back.md), which relies on rule 48 to undo a write that stays spoiled.
+**Found by** a test of [1029's fix](../reading-writes-back.md), which relies on rule 45 to undo a write that stays spoiled.
 
 **How it showed.** A lone disk spoiled a write, and four writes of another volume waited behind it. That volume was deleted, and the server restarted.
 The write's retry was then acknowledged, the version before it was freed, and the block was lost. Without the deletion it read right.

@@ -12,7 +12,7 @@ None lost a write. `cargo run -p onecopy-sim replay SEED` shows one.
 
 ## 20548: a missing version is no write
 
-**How it showed.** After a restart, s0 led alone with two unacknowledged writes of one block. It could not read the second, and undid it by rule 48. The block was then missing at the first write's version, whose bytes were kept.
+**How it showed.** After a restart, s0 led alone with two unacknowledged writes of one block. It could not read the second, and undid it by rule 45. The block was then missing at the first write's version, whose bytes were kept.
 Its disk was misdirecting half of its writes, so no repair landed for a while. The term opened, and the check said that s0 had committed a write that its disk had lost.
 
 **A wrong guess.** The first reading of the trace was that a stray write had spoiled the first version after its read. But the trace's `v…339 is Replaced` is of the missing version, whose slot still held the second write's unreadable bytes.

@@ -8,3 +8,4 @@
 - **Causes.** `retire` took a directory with no change under way for one whose change had ended. `switch` wrote its files as `issue` does. Nothing linked a holder's two serials.
 - **Fixes.** `retire` needs the file that `add` makes, which it removes last. `switch` keeps each owner, as the other steps do. `revoke` names the holder's other valid serials.
 - **Test.** `authority::a_change_of_authority_keeps_files_owners_and_claims_no_more_than_it_has_done`.
+- **Tried by another tester,** on a running cluster. `retire` and `switch` were refused out of their order, `add` and `switch` could be repeated, and a file kept its owner and went on working. `revoke` was not tried.

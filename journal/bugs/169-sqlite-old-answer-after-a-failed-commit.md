@@ -22,7 +22,7 @@ A blob handle that is opened first after a failed reset is not stopped, which wa
 **A comparison with plain SQLite** over 670 random cases differed in four, before the fix and after it. In two a blob write to a local database was undone at its close, and in one a transaction at a cursor's close.
 Python seems to drop the result of both calls, which was not checked. In the fourth a query was interrupted once.
 
-**What the fix broke.** If an authorizer ignored pragmas, that one ended nothing and was traced in turn, until the stack overflowed. A reviewer saw that by reading. It now runs once, and
+**What the fix broke.** If an authorizer ignored pragmas, that one ended nothing and was traced in turn, until the stack overflowed. A review of the code showed that. It now runs once, and
 `nor_does_one_whose_authorizer_ignores_pragmas` crashed before. It also caused [381](381-sqlite-interrupted-every-ping.md), and made [380](380-sqlite-crashed-under-a-default-shim.md) worse.
 
 ## Beside a cursor

@@ -6,7 +6,7 @@ believed it. `status` and `audit` took a revoked server for a healthy one.
 **Cause.** Only a map link noted revocations, and one welcome could replace the whole set of coordinators.
 
 **Fix.** A coordinator lists its revocations before its welcome. Its set, its answers and its own list count only once a majority has answered and has
-not listed it (rule 36). The majority may be of the set that it names, if that has 3 or 5 members, so an old cluster file with one living member still works.
+not listed it (rule 58). The majority may be of the set that it names, if that has 3 or 5 members, so an old cluster file with one living member still works.
 A server reads `map.known` before it dials. The tools take the map's revocations with its servers, and so does `bench --listen`.
 Without coordinators they take the other servers' word, and `credential revoke` leaves `revoked.txt` among its host's credentials.
 
@@ -59,7 +59,7 @@ Neither was built.
 **Cost.** One query of version 6. A node that is cut from the coordinators makes two handshakes for each of them about every 3 s.
 It stops if most of the coordinators that it knows are replaced during the cut.
 
-**Left.** A second reader asked for the idle test, which showed that a node with no lease to renew is not served, so its time does not start. After 13 s of sleep it believed the key for 9 s more, in 4 of 4 runs.
+**Left.** A review led to the idle test, which showed that a node with no lease to renew is not served, so its time does not start. After 13 s of sleep it believed the key for 9 s more, in 4 of 4 runs.
 `an_idle_node_that_holds_no_block_refuses_such_a_server` is expected to fail. Probing the servers would not help, since a thief can refuse as a true server does in an outage.
 Counting from the last majority would close it. But a true server can serve before its node hears the coordinators again, so every long outage or pause would end connections and empty caches. That was not built.
 

@@ -13,3 +13,23 @@ but its calls would wait just as long as for a hung one, while its mirror could 
 **Test.** `a_lane_that_is_starved_for_over_a_second_keeps_its_shards` is an expected failure. It stops the lane outright, as the simulator has no shortage of processors.
 
 Found by: a separate check of the core.
+
+## A host that withholds its time
+
+[On separate machines](../machines-of-0.6.0.md#the-first-set), servers that lost 30% to 70% of their time were put out again and again. We staged that with pauses of random length, for 40 s. Cells are changes of a shard's members.
+
+| pauses: mean, and longest | time withheld | simulator: 3 servers, 3 shards, three seeds | real: 4 servers, 320 shards, one run |
+|---|---|---|---|
+| 30, 140 ms | a third, from all | 0, 0, 0 | 0 |
+| 100, 400 ms | a third, from all | 0, 0, 0 | 0 |
+| the same | two thirds, from one | 5, 0, 0 | 0 |
+| the same | two thirds, from all | 12, 0, 0 | not run |
+| 200, 600 ms | a third, from all | 0, 2, 3 | not run |
+| the same | half, from all | not run | 300 |
+| the same | two thirds, from one | 13, 12, 13 | not run |
+
+So the share alone puts nobody out. It takes pauses that add up to about 750 ms, with too little between them for an answer, or of both ends in turn. The real verdicts were for silence. No real call failed or was wrong, and the longest took 3.0 s.
+The simulator holds a woken process's packets for up to 200 ms more, so it overstates this.
+
+Nothing was changed. Such a server is as good as frozen for its callers. Giving one that has often been late more than 750 ms would slow every real failover on those hosts, and was not built.
+`servers_whose_hosts_withhold_half_of_their_time_keep_their_shards` is expected to fail.

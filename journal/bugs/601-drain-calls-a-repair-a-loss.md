@@ -4,7 +4,7 @@
 `drain --wait` exited 1 and spoke of lost blocks, though none was lost.
 
 **Cause.** Three seconds after the holders have read a moved shard, the move ends even if one of them still owes a block or fails most
-reads, and the former holder keeps its copy (rule 47). That is right, and the copy is released as soon as nothing is owed. But the command
+reads, and the former holder keeps its copy (rule 44). That is right, and the copy is released as soon as nothing is owed. But the command
 took every kept copy for a sign of lost blocks. A disk that fails 30% of its reads owes some block much of the time.
 
 **Fix.** The command goes on waiting while nothing is lost. It fails at once for lost blocks, and with another message once neither the

@@ -4,7 +4,7 @@ Each failed once in a full run. Each had a set-up that depended on chance, and k
 
 | test | cause | change |
 |---|---|---|
-| `a_lone_primary_that_is_cut_off_with_its_node_answers_nothing_once_it_is_declared_lost` | Its cut-off node lived on, and reached only the restarted server. That server then rightly took shards from a partner that no node reached, and kept them (rules 20 and 30), so the cluster never settled. | The node ends after its last assertion. |
+| `a_lone_primary_that_is_cut_off_with_its_node_answers_nothing_once_it_is_declared_lost` | Its cut-off node lived on, and reached only the restarted server. That server then rightly took shards from a partner that no node reached, and kept them (rules 14 and 52), so the cluster never settled. | The node ends after its last assertion. |
 | `a_benchmark_that_cleans_up` | It expects `bench` to meet the deletion of its volume. The disk stalled for seconds, so the node probably finished its 2 s first. That was not reproduced. | The run lasts 30 s. |
 | `transfers_conserve_the_total_while_eviction_notices_are_lost_and_late` | No notice came late. Blocks that all workers read are lent and never evicted, and one of 12 runs had none after 700 transfers. | After the same load, one more reader scans beside the workers until a notice is late. That took 3 to 8 scans in 12 runs. |
 

@@ -15,4 +15,4 @@ The case needs WAL to be stored within 0.2 s, so one slow flush of the disk that
 Nothing that the shipper does had changed but one more checksum, and this volume is too large for cells. A needless failover would also take about that long, and is not ruled out.
 
 Forty more rounds had at most 0.05 s, twenty of them on tmpfs. Beside thirty of them, the slowest of 5,910 flushes took 0.17 s.
-The case was moved to tmpfs, and moved back by a second reader: flushes that take no time would make it weaker. That run had shared its cores and its disk with compilers.
+The case was moved to tmpfs, and moved back after a review: flushes that take no time would make it weaker. That run had shared its cores and its disk with compilers.

@@ -13,7 +13,7 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 103 | All the coordinators are set back, and so is every disk that they wait for. Old blocks are served. | Use a backup only through `restore`. |
 | 140 | `restore` takes an older copy of a disk for the latest, if nothing that is left saw further. | Survey the original disks. |
 | 112 | 0.2.0 or 317d1f6 is killed for an upgrade, a disk has dropped its last write, and its partner's is old or empty. Older blocks are served. | Stop servers with `SIGTERM`. |
-| 115 | In an upgrade from 0.2.0, a disk had lost a write that its mirror never had, and the page in its place has the same CRC, in a store whose CRCs never repeat. [It is served](115-crcs-that-repeat.md#what-is-left), as 0.2.0 did. | Stop 0.2.0 while it is healthy. |
+| 115 | In an upgrade from 0.2.0, a disk had lost a write that its mirror never had, and the page in its place has the same CRC, in a store whose CRCs never repeat. [It is served](115-crcs-that-repeat.md#what-is-left), as 0.2.0 did. A mirror that [0.3.0 or 0.4.0 has salvaged](1071-a-newcomer-vouched-for-a-lone-page.md#a-salvaged-mirror-vouched-too) passes for one that never had it. | Stop 0.2.0 while it is healthy. |
 | 1050 | An SQLite program sets a trace inside a transaction, or just before it asks for the time. A write to a temporary full-text table or R*Tree then fails, and the process freezes for 3 s. It can then read [an old schema or old rows](1050-a-left-over-first-page.md#what-is-left-and-why-no-refusal-works). So can one whose SQLite has no profiler. | Set a trace as the database opens. |
 | 1201 | An old client of an exclusive NBD gateway is behind a relay. Or the gateway has lost its note, and the volume was deleted and made again. That client may [overwrite another host's blocks](1201-a-new-container-had-no-note.md#what-an-independent-test-found). | Use no relay. End a volume's clients before you delete it. |
 | 127 | A mirror takes over, answers a read, and is lost before its term has begun. After `declare-lost --accept-data-loss`, [a write that it had dropped appears](127-a-merge-revives-dropped-writes.md). | Check the databases afterwards. |
@@ -30,12 +30,11 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 
 | number | what happens, and when | how to avoid it |
 |---|---|---|
-| 1087 | The coordinators ran on a backup by mistake, and a server took its map. With their latest directories back, [every shard waits](1087-a-server-that-took-the-backup.md) for that server. | [Declare it lost](../../docs/coordinators.md#epochs), and start it empty. |
 | 886 | SQLite has no unwind tables, or is static and older than 3.39. `sqlite3_serialize` inside a transaction [never returns](886-sqlite-serialize-never-returned.md) if a block is lost, or its snapshot has been overwritten. | Use the backup API. |
+| 1660 | A table fills the servers' disks before PostgreSQL [has a reserve of old WAL](1660-a-table-that-filled-the-disks.md#what-is-left). It cannot recover, and so cannot drop the table. | Add a server, or delete another volume. |
 | 1117 | A PostgreSQL instance goes back to 0.4.0, whose first start is killed. This release then [takes its volume for damaged](1117-after-half-a-start-of-0.4.0.md). | Start it with 0.4.0 once more. |
 | 309 | A discarded block costs each copy about 30 to 45 bytes of memory until its volume is deleted, or from 3 bytes if its neighbours went with it, as [forgetting it is unsafe](309-discarded-blocks-cost-memory.md). | Allow for every block that was ever written. |
 | 893 | A disk with no byte free serves only reads, and its server cannot restart, on btrfs, or on XFS if it filled before the server noticed a `cp` of its store. | Free some space. |
-| 1046 | A shard has moved, and has a damaged block or a suspect disk. Its former server then keeps its copy, and [no volume that is shrunk can grow again](1046-a-kept-copy-holds-shrinks-up.md). | Write or cut off what `lost-blocks` lists, or replace that disk. |
 
 ## Calls that wait over 5 s, or fail
 
@@ -48,7 +47,7 @@ No answer is wrong.
 | 412 | The coordinators' majority needs a slow link, as one is down or all are far apart. A failover then takes [over 5 s](412-a-leader-on-a-slow-link.md): with their leader lost too, 6.5 s at a round trip of 400 ms, and 12 s at 800 ms. It takes longer if their connections must be dialled again. From about a second on, that link makes no majority, and nothing is served. | Mend the link, or run five coordinators of which four are near each other. |
 | 420 | A link is too narrow for the load, and no node can [show another server's to be twice as wide](../a-links-rate.md): all are narrow, or the nodes are far away, short of CPU, or on the slow one of only two servers. Calls queue and may time out. A queue of over a second costs a server its shards, even if all have one. | On `calls-queue` in `status`, lower the load or drain that server. |
 | 1079 | All disks' syncs, or all links between mirrors, turn slow at once under hundreds of writers. [Credit is halved](1079-credit-collapses-on-slow-syncs.md#left) until that shows no queue, so with syncs of 600 ms, writes can take 6 s or more meanwhile. | Keep the default `timeout`, or a longer one. |
-| 473 | A server's lane gets no CPU at all for 750 ms. It [counts as hung](473-a-starved-lane-loses-its-lead.md), so its shards fail over and are resynced. | Run no other heavy work on a server's cores. |
+| 473 | A server's lane gets no CPU at all for 750 ms. It [counts as hung](473-a-starved-lane-loses-its-lead.md), so its shards fail over and are resynced. A host that withholds a third or more of the time, in long pauses, does that [again and again](473-a-starved-lane-loses-its-lead.md#a-host-that-withholds-its-time), and leaves them with one copy meanwhile. | Run no other heavy work on a server's cores, and use no oversubscribed host. |
 | 310 | All servers restart at once under 500 nodes or more, or hundreds of busy nodes start at once, with almost no CPU to spare. The nodes [reconnect so slowly](../a-crowd-of-nodes.md#left) that calls time out. | Restart one failure domain at a time. Give the servers more cores, or pause some nodes until it is over. |
 
 ## Smaller promises
@@ -56,6 +55,7 @@ No answer is wrong.
 | number | what happens, and when | how to avoid it |
 |---|---|---|
 | 721 | A bulk load uses up a server's cores, or a flood of writes its disks. Another volume's writes then take [about four times as long](../neighbours.md), and beside such a flood their slowest take ten times or more. | Give the servers more cores, or keep fewer of the load's calls in flight. |
+| 1720 | Among over 40 servers, a gatherer's link loses packets. It is put out, but [still carries its group's notes](1720-a-lossy-gatherer.md), so all their writes slow down. At a loss of a third, some take 3 s. | Stop or drain that server. |
 | 347 | A fork takes over 250 ms, and lands just as another thread opens a connection. Or a program's first connect comes during a fork. [The child keeps those open](347-sqlite-hung-a-fork.md), so if the parent dies, the servers take it for frozen and wait out its lease. | Keep fork handlers short and connect before forking, or have the child `exec`. |
 | 348 | A debugger stops one thread of a server just while that holds a lock of the store, or sends to a coordinator. [The other lanes stop too](348-a-lane-stopped-under-a-lock.md). If the partner is dead, calls wait until the thread runs. So do new connections, if it stops the main thread. | Stop no single thread of a server that has last copies. |
 | 932 | If an SQLite program sets `SQLITE_LIMIT_ATTACHED` to 0 inside a transaction, [the old limit returns](932-nine-small-defects.md) at its end. `PRAGMA "main".page_count`, in that very spelling, copies the database. | Set limits outside transactions, and leave the quotes out. |
@@ -67,6 +67,8 @@ No answer is wrong.
 
 - **Hundreds of servers can overrun the coordinators' network.** If it cannot carry even their leases, every call waits. [Scale](../../docs/scale.md#what-a-large-clusters-coordinators-need) says what they need.
 - **Many shards on a server that is short of CPU** [once made calls wait 20 s](../promise-check-10.md#what-broke). Three repeats since the fix of 909 have not.
-- **Servers whose hosts withhold a third or more of their CPU time** are [put out again and again](../machines-of-0.6.0.md#the-first-set), which leaves their shards with one copy.
+- **1290.** A lone disk that spoils a write [can lose that block](1290-a-deleted-volume-hid-a-spoiled-write.md), if another volume is deleted and the server restarts meanwhile. That is left only for a server with data from 0.4.0 or earlier, until its first start after `upgrade finalize`.
+- **On a crowded host,** a server whose syncs take 25 ms longer than a partner's [may be put out as `disk-slow`](../release-check-of-0.6.0.md#after-the-last-fixes) while volumes are made in a stream.
+- **1203.** Under 300 nodes, a server that was starved of CPU once passed its [bound on memory](../../docs/load.md#memory) by 3 MiB. Its test fails when that recurs. Leave a container some room above the bound.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
-- **When a partition that held nodes too heals,** sound servers [may be `link-sick`](../early-verdicts.md#an-independent-test) for some seconds.
+- **A server that had been lossy took its shards back,** and one node's calls [waited 3.2 s](../promise-check-15.md#what-failed). It did not recur in 24 further spells.

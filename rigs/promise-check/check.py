@@ -1,22 +1,28 @@
 """Records what clients send and get back while processes fail under load, and gives a verdict on each promise.
 
-Usage: check.py BINARY [SEED] [SECONDS]. See docs/promise-check.md.
+Usage: check.py BINARY [SEED] [SECONDS | all | EPISODE,...]. See docs/promise-check.md.
 """
 
 import itertools
 import json
 import os
+import random
 import subprocess
 import sys
+import threading
 import time
 from collections import Counter, defaultdict
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from one_round import EPISODES
 from promises import PROMISES
 
 HERE = Path(__file__).resolve().parent
 ROUND_SECONDS, ROUND_LIMIT = 60, 420
+EPISODES_IN_A_ROUND, MOST_OFFERS = 4, 12
+Play = Callable[[float, list[str]], dict | None]
 
 
 def script(name: str, *words: object) -> subprocess.CompletedProcess[str]:
@@ -60,33 +66,70 @@ def verdicts(rounds: list[dict]) -> int:
     return len(broken)
 
 
+def by_time(seconds: float) -> Callable[[Play], None]:
+    deadline, longest = time.monotonic() + seconds, iter(["away_for_a_minute"] * (seconds >= 600))
+
+    def lane(play: Play) -> None:
+        while (left := deadline - time.monotonic()) > min(15, seconds / 2):
+            if not play(min(ROUND_SECONDS, left), [*itertools.islice(longest, 1)]):
+                return
+
+    return lane
+
+
+def by_name(names: list[str], seed: int) -> Callable[[Play], None]:
+    """An episode that a round never began, or that did not suit its cluster, is offered to another round."""
+    waiting, offers, lock = random.Random(seed).sample(names, len(names)), Counter[str](), threading.Lock()
+
+    def lane(play: Play) -> None:
+        while True:
+            with lock:
+                chosen, waiting[:] = waiting[:EPISODES_IN_A_ROUND], waiting[EPISODES_IN_A_ROUND:]
+            if not chosen:
+                return
+            if report := play(0, chosen):
+                with lock:
+                    offers.update(left := Counter(chosen) - Counter(report["begun"]))
+                    waiting[:0] = [name for name in left.elements() if offers[name] < MOST_OFFERS]
+
+    return lane
+
+
 def main() -> None:
     binary = Path(sys.argv[1]).resolve()
-    seed, seconds = int(sys.argv[2]) if sys.argv[2:] else 1, float(sys.argv[3]) if sys.argv[3:] else 120
-    seeds, deadline = itertools.count(seed * 1000), time.monotonic() + seconds
+    seed, extent = int(sys.argv[2]) if sys.argv[2:] else 1, sys.argv[3] if sys.argv[3:] else "120"
+    seeds = itertools.count(seed * 1000)
     rounds: list[dict] = []
     troubles: list[str] = []  # of the rig itself
 
-    def lane() -> None:
-        while (left := deadline - time.monotonic()) > min(15, seconds / 2):
-            only = ["away_for_a_minute"] * ((number := next(seeds)) == seed * 1000 and seconds >= 600)
-            done = script("one_round.py", binary, number, min(ROUND_SECONDS, left), *only)
-            if done.returncode:
-                troubles.append(f"seed {number}: the round did not end (exit {done.returncode}): {done.stderr[-500:]}")
-                print(troubles[-1], flush=True)
-                return
-            rounds.append(report := json.loads(done.stdout))
-            for failure in report["failures"]:
-                print(
-                    f"seed {report['seed']}, {' '.join(failure['promises'])}, in or after ({failure['during']}): {failure['text']}",
-                    flush=True,
-                )
+    def play(seconds: float, chosen: list[str]) -> dict | None:
+        number, start = next(seeds), time.monotonic()
+        done = script("one_round.py", binary, number, seconds, *[",".join(chosen)] * bool(chosen))
+        if done.returncode:
+            troubles.append(f"seed {number}: {chosen} did not end (exit {done.returncode}): {done.stderr[-500:]}")
+            print(troubles[-1], flush=True)
+            return None
+        rounds.append(report := json.loads(done.stdout))
+        print(f"seed {number}, {time.monotonic() - start:.0f} s: {', '.join(report['begun'])}", flush=True)
+        for failure in report["failures"]:
+            print(
+                f"  {' '.join(failure['promises'])}, in or after ({failure['during']}): {failure['text']}", flush=True
+            )
+        if keep := os.environ.get("KEEP"):
+            Path(keep).mkdir(parents=True, exist_ok=True)
+            (Path(keep) / f"{number}.json").write_text(done.stdout)
+        return report
 
     if (controls := script("controls.py")).returncode:
         troubles.append("the controls failed")
-    lanes = max(1, min(8, len(os.sched_getaffinity(0)) // 2))
+    lane = (
+        by_time(float(extent))
+        if extent[0].isdigit()
+        else by_name(list(EPISODES) if extent == "all" else extent.split(","), seed)
+    )
+    lanes = int(os.environ.get("AT_ONCE", max(1, min(8, len(os.sched_getaffinity(0)) // 2))))
     with ThreadPoolExecutor(lanes) as pool:
-        for task in [pool.submit(lane) for _ in range(lanes)]:
+        for task in [pool.submit(lane, play) for _ in range(lanes)]:
             task.result()
     print((controls.stdout + controls.stderr).strip())
     sys.exit(bool(verdicts(rounds) or troubles or not rounds))

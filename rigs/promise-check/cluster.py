@@ -48,7 +48,7 @@ def sh(*words: object, text: str | None = None) -> None:
 
 def address(name: str) -> str:
     """Processes are called s0, c0 and n0, for servers, coordinators and nodes. A bare letter is all of its kind."""
-    return f"10.77.{'scn'.index(name[0]) + 1}.{int(name[1:]) + 1 if name[1:] else '0/24'}"
+    return f"10.99.{'scn'.index(name[0]) + 1}.{int(name[1:]) + 1 if name[1:] else '0/24'}"
 
 
 class Cluster:
@@ -75,7 +75,7 @@ class Cluster:
             "-b",
             "-",
             text="link set lo up\nlink add hub address 02:00:00:00:00:01 type bridge\n"
-            "addr add 10.77.0.1/16 dev hub\nlink set hub up\n",
+            "addr add 10.99.0.1/16 dev hub\nlink set hub up\n",
         )
         shards = ["--shards", settings["shards"]] if "shards" in settings else []
         coordinators = ",".join(map(address, self.coordinators))
@@ -322,7 +322,7 @@ class Cluster:
 
         which = f"numgen random mod 100 < {percent} " * (percent < 100) + f"meta length > {over} " * bool(over)
         rules = [
-            f"ip saddr {address(a) if a else '10.77.0.0/16'} ip daddr {address(b) if b else '10.77.0.0/16'} {which}drop\n"
+            f"ip saddr {address(a) if a else '10.99.0.0/16'} ip daddr {address(b) if b else '10.99.0.0/16'} {which}drop\n"
             for a, b in pairs
         ]
         with self.lock:
@@ -382,14 +382,14 @@ class Cluster:
 
     # ---- Commands
 
-    def run(self, *words: object, limit: float = 90, quiet: bool = False) -> tuple[int, Json, str]:
+    def run(self, *words: object, limit: float = 90, quiet: bool = False, **env: str) -> tuple[int, Json, str]:
         """Gives the exit code, the JSON and the messages of a command, which is killed after `limit` seconds."""
         line = " ".join(map(str, words))
         if not quiet:
             self.note(f"$ {line}")
         with subprocess.Popen(
             [self.binary, *map(str, words), "--json"],
-            env=self.env,
+            env=self.env | env,
             text=True,
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,

@@ -9,6 +9,7 @@ import sys
 from pathlib import Path
 
 import history
+import lives
 import record
 import snapshots
 from record import (
@@ -38,6 +39,7 @@ from record import (
     UPDATED,
     WRITE,
     WRITE_IF,
+    Beginning,
     Call,
     Episode,
     Outage,
@@ -318,9 +320,95 @@ def snapshot_problems() -> list[str]:
         ((2, 4), 1, {"SN3"}),
     ]:
         pages = {place: (value, snapshots.checksum(place, value) ^ flipped) for place, value in zip(blocks, values)}
-        broken = {flaw.promises[0] for flaw in snapshots.flaws(Snapshot("", 10 * MS, 20 * MS, pages), blocks)}
-        problems += [f"a snapshot of {values} broke {broken}"] * (broken != due)
+        for promise in ("", "B7", "SS1"):
+            flaws = snapshots.flaws(Snapshot("", 10 * MS, 20 * MS, pages, promise), blocks)
+            if (broken := {flaw.promises[0] for flaw in flaws}) != {promise or it for it in due}:
+                problems.append(f"a copy of {values} for {promise or 'SN1'} broke {broken}")
     return problems
+
+
+def life_cases() -> list[tuple[str, Beginning, list[Call], list[Call], list[Call]]]:
+    """The fault, a beginning from 10 to 20 ms that gives block 0 the value 7, and calls as in `cases`."""
+    root, later = record.FAMILY, record.FAMILY + 1
+
+    def own(kind: int, start: float, value: int, version: int, **more: int) -> Call:
+        return call(kind, start, start + 1, value, version, **({"volume": root} | more))
+
+    def cloned(kind: int, start: float, value: int, version: int, **more: int) -> Call:
+        return own(kind, start, value, version, volume=later, **more)
+
+    clone = Beginning(later, {0: 7, 1: 0}, 10 * MS, 20 * MS, lives.INHERITED)
+    rollback = Beginning(later, {0: 7, 1: 0}, 10 * MS, 20 * MS, earlier=root)
+    parent = [own(WRITE, 1, 7, 2), own(WRITE, 5, 8, 3)]
+    inherited, restored = [cloned(READ, 30, 7, 1)], [own(READ, 30, 7, 9)]
+    return [
+        ("a clone shows its parent's later write", clone, parent, inherited, [cloned(READ, 30, 8, 3)]),
+        ("a clone inherits nothing", clone, parent, inherited, [cloned(READ, 30, 0, 0)]),
+        ("a flatten changes a version", clone, parent, inherited, [cloned(READ, 30, 7, 4)]),
+        ("a flatten undoes a write", clone, [cloned(WRITE, 22, 9, 4)], [cloned(READ, 30, 9, 4)], inherited),
+        ("a flatten undoes a discard", clone, [cloned(DISCARD, 22, 0, 0)], [cloned(READ, 30, 0, 4)], inherited),
+        (
+            "a parent shows its clone's write",
+            clone,
+            [*parent, cloned(WRITE, 22, 9, 4)],
+            [own(READ, 30, 8, 3)],
+            [own(READ, 30, 9, 4)],
+        ),
+        ("a rollback leaves a block out", rollback, parent, restored, [own(READ, 30, 8, 3)]),
+        ("a rollback gives zeros", rollback, parent, restored, [own(READ, 30, 0, 9)]),
+        ("a cache outlasts a rollback", rollback, parent + restored, [], [own(READ, 40, 7, 2, source=LOCAL)]),
+        (
+            "a rollback leaves data where its snapshot has none",
+            rollback,
+            [own(WRITE, 5, 6, 3, block=1)],
+            [own(READ, 30, 0, 9, block=1)],
+            [own(READ, 30, 6, 3, block=1)],
+        ),
+        (
+            "a rollback undoes a write, and not an earlier one",
+            rollback,
+            [*parent, *restored, own(WRITE, 15, 5, 5), own(READ, 30, 6, 4, block=1)],
+            [own(WRITE, 18, 6, 4, block=1)],
+            [own(WRITE, 12, 6, 4, block=1)],
+        ),
+        (
+            "a write after a rollback is lost",
+            rollback,
+            [*parent, own(WRITE, 22, 5, 10)],
+            [own(READ, 30, 5, 10)],
+            restored,
+        ),
+        (
+            "a volume that is half rolled back answers",
+            rollback,
+            parent + restored,
+            [own(READ, 18, 7, 9)],
+            [own(READ, 8, 7, 9)],
+        ),
+        (
+            "a flatten fails a call",
+            clone,
+            [],
+            [cloned(READ, 30, 0, 0, status=UNAVAILABLE)],
+            [cloned(READ, 30, 0, 0, status=record.CORRUPT)],
+        ),
+    ]
+
+
+def life_problems() -> list[str]:
+    def is_wrong(calls: list[Call], beginning: Beginning) -> bool:
+        return "P3" in judged(lives.split(calls, [beginning])) or any(lives.needless_refusals(calls, {}, []))
+
+    root, values = record.FAMILY, {0: 7}
+    twice = [
+        Beginning(root + n + 1, values, at * MS, (at + 10) * MS, earlier=root + n) for n, at in enumerate((10, 40))
+    ]
+    unseen_between = [call(WRITE, 30, 31, 8, 5, volume=root), call(READ, 60, 61, 7, 6, volume=root)]
+    return ["misjudged: two rollbacks in a row"] * bool(judged(lives.split(unseen_between, twice))) + [
+        f"misjudged: {fault}"
+        for fault, beginning, shared, good, bad in life_cases()
+        if is_wrong(shared + good, beginning) or not is_wrong(shared + bad, beginning)
+    ]
 
 
 def simulate(dice: random.Random, spread: int) -> list[Call]:
@@ -372,7 +460,7 @@ def made_stale(calls: list[Call], dice: random.Random) -> list[Call] | None:
 
 
 def main() -> None:
-    problems, dice = snapshot_problems(), random.Random(1)
+    problems, dice = snapshot_problems() + life_problems(), random.Random(1)
     for promise, shared, good, bad, facts in (planted := cases() + majority_cases()):
         if judged(shared + good, **facts) or promise not in judged(shared + bad, **facts):
             problems.append(
@@ -388,7 +476,7 @@ def main() -> None:
     problems += ["a stale read passed" for calls in spoiled if "P3" not in judged(calls)]
     print(
         *problems,
-        f"controls: {len(planted)} planted faults, {len(records)} good records and {len(spoiled)} with a stale read; "
+        f"controls: {len(planted) + len(life_cases())} planted faults, {len(records)} good records and {len(spoiled)} with a stale read; "
         f"{len(problems)} were misjudged",
         sep="\n",
     )

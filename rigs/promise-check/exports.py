@@ -19,7 +19,7 @@ def mix(x: int) -> int:
 
 def page_of(block: int, value: int, volume: int = MAIN) -> bytes:
     """What node.c's `fill` gives a block."""
-    key = mix(mix(value) + (volume << 40) + (block << 16))
+    key = mix(mix(value) + (min(volume, record.FAMILY) << 40) + (block << 16))
     plain, filler = (32, 14, 6, 0)[key % 4], 0 if key % 8 < 4 else key
     words = [mix(key + i) if i % 32 < plain or i % 256 == 255 else filler for i in range(2, BLOCK // 8)]
     return struct.pack(f"<Q8s{len(words)}Q", value, MAGIC, *words) if value else bytes(BLOCK)

@@ -235,6 +235,7 @@ class Judge:
                 note(c.version * STEP, c.start, c.end, c)
         order = sorted(content)
         before = dict(zip(order[1:], order))
+        may_shrink = calls[0].volume == ELASTIC or any(c.kind == DISCARD and c.via == OPERATOR for c in calls)
         for c in sorted((c for c in at if c.kind in (WRITE_IF, UPDATE)), key=at.__getitem__, reverse=True):
             version = at[c]
             previous = before.get(version, 0)
@@ -244,7 +245,7 @@ class Judge:
                 content.get(previous, 0) != c.expected
                 or c.kind == WRITE_IF
                 and previous != c.expected_version * STEP
-                and c.volume != ELASTIC
+                and not may_shrink
             ):
                 self.fail(
                     ["U1" if c.kind == UPDATE else "R6", "P3"],

@@ -4,6 +4,7 @@ import os
 import time
 from contextlib import ExitStack
 
+from cluster import Broken
 from stage import BLOCK, Stage, episode
 
 NUMBER = 5  # of the block
@@ -108,3 +109,25 @@ def accepted_loss(stage: Stage) -> None:
         if blocks_of(stage, "risked") != kept:
             stage.fail("G15", "blocks have changed with the return of the server that was given up")
     stage.insist("volume", "delete", "risked", "--yes", done="no volume")
+
+
+@episode(2, "G15")
+def copies_across_a_loss(stage: Stage) -> None:
+    """A loss sets blocks back, so neither a snapshot nor a backup from before it may be built on."""
+    cluster, full, increment = stage.cluster, stage.home / "full.backup", stage.home / "increment.backup"
+    stage.insist("volume", "create", "doubted", "--size", 64 * BLOCK, done="exists")
+    stage.insist("snapshot", "create", "doubted@before", done="exists")
+    stage.insist("volume", "export", "cold", full)
+    accepted_loss(stage)
+    for words in (
+        ("volume", "export", "cold", increment, "--since", full),
+        ("read", "doubted@before", 0),
+        ("volume", "clone", "doubted@before", "doubted-clone"),
+        ("snapshot", "rollback", "doubted@before", "--yes"),
+    ):
+        stage.counts["commands that a loss bars"] += 1
+        if not cluster.run(*words)[0]:
+            raise Broken(f"SN4: {words} succeeded after an accepted loss")
+    full.unlink()
+    stage.insist("snapshot", "delete", "doubted@before", "--yes", done="no snapshot")
+    stage.insist("volume", "delete", "doubted", "--yes", done="no volume")

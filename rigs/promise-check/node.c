@@ -1,7 +1,8 @@
 // A database node that records every call, and its answer, in a mapped file that outlives a kill.
 // Usage: node MODE ID SEED RECORD_FILE BOARD_FILE, with ONECOPY_CLUSTER set. SIGUSR1 ends the calls; the node then idles.
 // MODE is pool, sharer or owner (engines), doomed (keeps writes in flight), visitor (connects again and again),
-// reader (reads blocks that nobody writes), fill or sweep (every block, once).
+// reader (reads blocks that nobody writes), fill or sweep (every block, once), or tenant (some calls, and then it exits).
+// With $MEMBER the last three use only that volume of a family, and record it as $LIFE if that is set.
 // $THREADS, $CACHE (blocks) and $PACE (microseconds between a thread's calls) shape the load. $CORES is the number of
 // cores that the library sees, which sets its lanes. The board is memory that all nodes share, so that one can aim at
 // the blocks that another is about to read, or has just given up on.
@@ -68,6 +69,8 @@ enum { WORDS = 1024, MAIN_BLOCKS = 3072, LOG_BLOCKS = 96, LOG = MAIN_BLOCKS - LO
 // COLD has PRIVATE_BLOCKS more than BLOCKS says, which only the reader touches.
 enum { PRIVATE_BLOCKS = 1024, STRIPE = 16 };
 enum { ROOT = 1000 };  // of MAIN, as in record.py
+// A volume from FAMILY on is called v and its number. They get each other's blocks, so all have one pattern of bytes.
+enum { FAMILY = 1000, FAMILY_BLOCKS = 768, MEMBERS = 6 };
 enum { BUFFERS = 24, DEPTH = 2048, CAPACITY = 1 << 21, HASTES = 8, RING = 16, PATIENT = 30000000 };
 static const char *NAMES[] = {"main", "cold", "elastic", "owned", "temp"};
 static const u32 BLOCKS[] = {MAIN_BLOCKS, 1024, 256, 256, TEMP_BLOCKS};
@@ -83,7 +86,7 @@ typedef struct {
   uint8_t thread, kind, via, status, source, flags, runs, padding[5];
 } Record;
 enum { FLAT_OUT = 1, ALL_HOT = 2, DEEP = 4, IDLE = 8, ON_ROOT = 16 };  // a board's storm
-typedef struct { atomic_uint storm, alarm, wanted[RING], given_up[RING], given_ups; } Board;
+typedef struct { atomic_uint storm, alarm, wanted[RING], given_up[RING], given_ups, family[MEMBERS]; } Board;
 typedef struct { void *with[HASTES]; u32 volume; } Handles;
 typedef struct { u64 random, written, phase_end; u32 client, thread, via, pace; } Actor;
 typedef struct { bool full; u32 block; u64 grant, version, words[WORDS]; } Buffer;
@@ -140,9 +143,11 @@ static void wait_while_idle(void) {
   while (board->storm & IDLE && !stopping) usleep(10000);
 }
 
+static u32 blocks_of(u32 volume) { return volume >= FAMILY ? FAMILY_BLOCKS : BLOCKS[volume < TEMP ? volume : TEMP]; }
+
 // Six very hot blocks, 64 warm ones, those that a reader is about to want, and all the rest.
 static u32 pick(Actor *a, u32 volume) {
-  u32 n = volume == MAIN ? LOG : BLOCKS[volume < TEMP ? volume : TEMP], dice = board->storm & ALL_HOT ? 0 : below(a, 100);
+  u32 n = volume == MAIN ? LOG : blocks_of(volume), dice = board->storm & ALL_HOT ? 0 : below(a, 100);
   return (dice < 15 ? below(a, 6) * 83 : dice < 45 ? below(a, 64) * 37 : dice < 60 ? board->wanted[below(a, RING)] : below(a, n)) % n;
 }
 
@@ -150,7 +155,7 @@ static u32 haste(Actor *a, u32 percent) { return below(a, 100) < percent ? 1 + b
 
 // A quarter of the pages do not compress, and the others to a half, a quarter or almost nothing.
 static void fill(const Record *r, u64 value, u64 *words) {
-  u64 key = mix(mix(value) + ((u64)r->volume << 40) + ((u64)r->block << 16));
+  u64 key = mix(mix(value) + ((u64)(r->volume < FAMILY ? r->volume : FAMILY) << 40) + ((u64)r->block << 16));
   static const int PLAIN[] = {32, 14, 6, 0};
   for (int i = 2; i < WORDS; i++) words[i] = i % 32 < PLAIN[key % 4] || i % 256 == 255 ? mix(key + i) : key % 8 < 4 ? 0 : key;
   words[0] = value, words[1] = MAGIC;
@@ -210,10 +215,12 @@ static void close_volume(Handles *h) {
 
 static bool open_volume(Handles *h, u32 name) {
   if (h->with[0]) return true;
-  if (onecopy_volume_open(client, NAMES[name], &h->with[0]) != OK) return usleep(20000), false;
+  char member[16];
+  snprintf(member, sizeof member, "v%u", name);
+  if (onecopy_volume_open(client, name < FAMILY ? NAMES[name] : member, &h->with[0]) != OK) return usleep(20000), false;
   u64 blocks = onecopy_volume_blocks(h->with[0]);
   if (name == TEMP && blocks < TEMP_BLOCKS) return close_volume(h), false;  // deleted before its size was read
-  h->volume = name == TEMP ? TEMP + blocks - TEMP_BLOCKS : name;
+  h->volume = name == TEMP ? TEMP + blocks - TEMP_BLOCKS : setting("LIFE", name);
   for (int i = 1; i < HASTES; i++) onecopy_volume_with_timeout(h->with[0], TIMEOUTS[i], &h->with[i]);
   return true;
 }
@@ -306,7 +313,7 @@ static int mixed_call(Actor *a, Handles *h) {
 
 // Neighbouring blocks, either way and with gaps. Other nodes are told to write what this one will read next.
 static int run(Actor *a, Handles *h) {
-  int n = h->volume == MAIN ? LOG : BLOCKS[h->volume < TEMP ? h->volume : TEMP], block = below(a, n), status = OK;
+  int n = h->volume == MAIN ? LOG : blocks_of(h->volume), block = below(a, n), status = OK;
   int step = (below(a, 4) ? 1 : -1) * (below(a, 5) ? 1 : 2), kind = below(a, 2) ? READ : SCAN, nap = below(a, 3) * 500;
   u32 via = a->via, hasty = below(a, 4) ? 0 : 15;
   a->via = RUN;
@@ -458,6 +465,35 @@ static void batches(Actor *a, Handles *h) {
   batch(a, &queue, MAIN, pick(a, MAIN), false);
 }
 
+static void member_call(Actor *a, Handles *h) {
+  u32 dice = below(a, 300);
+  void *queue;
+  if (dice == 0) run(a, h);
+  else if (dice > 15) mixed_call(a, h);
+  else if (onecopy_volume_queue(h->with[0], DEPTH, &queue) == OK) batch(a, &queue, h->volume, pick(a, h->volume), false), onecopy_queue_free(queue);
+}
+
+// Uses the volumes that the board names, so that one cache has a parent's blocks beside its clones'. The first is the root.
+static void *family_thread(void *number) {
+  Actor a = actor(0, 240 + (uintptr_t)number, POOL);
+  Handles handles[MEMBERS] = {0};
+  while (!stopping) {
+    u32 slot = below(&a, MEMBERS), volume = board->family[slot];
+    if (handles[slot].volume != volume) close_volume(&handles[slot]);
+    if (!board->family[0]) usleep(50000);
+    else if (volume && open_volume(&handles[slot], volume)) member_call(&a, &handles[slot]), rest(&a, 1), wait_while_idle();
+  }
+  return NULL;
+}
+
+static int tenant(void) {
+  Actor a = actor(0, 0, POOL);
+  Handles h = {0};
+  if (!open_volume(&h, setting("MEMBER", 0))) return fprintf(stderr, "%s\n", onecopy_last_error()), 1;
+  for (u32 left = below(&a, 300); left; left--) mixed_call(&a, &h);
+  return onecopy_page_release(kept), close_volume(&h), 0;
+}
+
 // Sends writes of the log at a steady pace, whether or not any is answered, until it is killed.
 static void doomed(Handles *h) {
   Actor a = actor(0, 0, QUEUE);
@@ -506,12 +542,13 @@ static void visitor(void) {
 static int every_block(bool write) {
   Actor a = actor(0, 0, SWEEP);
   int failed = 0;
-  for (u32 name = MAIN; name <= setting("LAST_VOLUME", TEMP); name++) {
+  for (u32 name = setting("MEMBER", MAIN); name <= setting("MEMBER", setting("LAST_VOLUME", TEMP)); name++) {
+    u32 blocks = blocks_of(name) / (write && name >= FAMILY ? 2 : 1);  // so that clones also inherit blocks with no data
     Handles h = {0};
     void *queue;
     if (!open_volume(&h, name) || onecopy_volume_queue(h.with[0], DEPTH, &queue) != OK) return fprintf(stderr, "%s\n", onecopy_last_error()), 1;
-    for (u32 i = 0; i < BLOCKS[name] + 32; i++) {  // from the end, where the log is
-      if (i < BLOCKS[name]) submit(&a, queue, begin(&a, write ? WRITE : SCAN, h.volume, BLOCKS[name] - 1 - i, 0, NULL), below(&a, 3));
+    for (u32 i = 0; i < blocks + 32; i++) {  // from the end, where the log is
+      if (i < blocks) submit(&a, queue, begin(&a, write ? WRITE : SCAN, h.volume, blocks - 1 - i, 0, NULL), below(&a, 3));
       if (i >= 32) failed |= collect(&a, queue, false)->status;
     }
     onecopy_queue_free(queue), close_volume(&h);
@@ -680,7 +717,7 @@ int main(int count, char **words) {
   node = atoi(words[2]), seed = atoll(words[3]), cluster = getenv("ONECOPY_CLUSTER");
   records = map(words[4], sizeof(Record) * CAPACITY), board = map(words[5], 4096);
   signal(SIGUSR1, stop);
-  pthread_t watcher, root;
+  pthread_t watcher, root, family[2];
   pthread_create(&watcher, NULL, watch_for_stalls, NULL);
   Actor a = actor(0, 254, POOL);
   if (!strcmp(mode, "owner")) owner();
@@ -690,13 +727,16 @@ int main(int count, char **words) {
     in_threads(sharer_thread);
   } else {
     connect_as(&a, mode);
-    if (!strcmp(mode, "fill") || !strcmp(mode, "sweep")) {
-      int failed = every_block(!strcmp(mode, "fill"));
+    if (!strcmp(mode, "fill") || !strcmp(mode, "sweep") || !strcmp(mode, "tenant")) {
+      int failed = !strcmp(mode, "tenant") ? tenant() : every_block(!strcmp(mode, "fill"));
       return onecopy_client_free(client), failed;
     }
     Handles h = {0};
-    if (!strcmp(mode, "pool")) pthread_create(&root, NULL, root_thread, NULL), in_threads(pool_thread), pthread_join(root, NULL);
-    else if (!strcmp(mode, "reader")) in_threads(reader_thread);
+    if (!strcmp(mode, "pool")) {
+      for (uintptr_t i = 0; i < 2; i++) pthread_create(&family[i], NULL, family_thread, (void *)i);
+      pthread_create(&root, NULL, root_thread, NULL), in_threads(pool_thread), pthread_join(root, NULL);
+      for (int i = 0; i < 2; i++) pthread_join(family[i], NULL);
+    } else if (!strcmp(mode, "reader")) in_threads(reader_thread);
     else if (open_volume(&h, MAIN)) doomed(&h);
   }
   puts("idle"), fflush(stdout);

@@ -16,18 +16,23 @@ from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-import exports  # noqa: F401 (it registers its episodes)
+import credentials  # noqa: F401 (it registers its episodes)
+import exports  # noqa: F401
+import family  # noqa: F401
 import faults  # noqa: F401
 import gateways  # noqa: F401
 import history
+import lives
 import lost_blocks  # noqa: F401
 import power  # noqa: F401
 import record
 import relays  # noqa: F401
+import second_site  # noqa: F401
 import snapshots
 import spoiling  # noqa: F401
 import uneven  # noqa: F401
 import upkeep  # noqa: F401
+import verdicts  # noqa: F401
 from cluster import Broken, isolate
 from record import Call, Episode
 from stage import BLOCK, DOOMED, EPISODES, NODES, SWEEPER, VISITOR, Skip, Stage
@@ -113,11 +118,23 @@ class Round(Stage):
                 if time.monotonic_ns() - start > record.SECOND // 2:
                     self.disk_stalls.append((start, time.monotonic_ns()))
 
+    def await_shares(self) -> None:
+        """A cluster is settled even if a server whose shards went elsewhere has yet to get a share again."""
+        servers = {int(name[1:]) for name in self.cluster.servers}
+        self.cluster.until(
+            "shared among all servers",
+            lambda status: status.get("settled") and servers <= {it["id"] for it in status["servers"] if it["leads"]},
+            promise="V7",
+        )
+
     def one_episode(self, name: str) -> None:
+        if "V10" in EPISODES[name].data:  # a hand-over ends hits too
+            self.await_shares()
         cluster, kind, start = self.cluster, EPISODES[name], time.monotonic_ns()
         self.hit, self.what, self.errors, self.outage = [], [], [], None
         data = kind.data + ("S11",) * (cluster.shards >= 256) + ("S14",) * (self.settings["gather_above"] == "0")
         cluster.note(f"==== {name}")
+        self.begun.append(name)
         try:
             self.counts["lanes on another's thread as an episode began"] += cluster.carried_lanes()
             kind.play(self)
@@ -136,7 +153,7 @@ class Round(Stage):
                 [f"episode {name}", *(f"episodes for {promise}" for promise in {*data, kind.timing} if promise)]
             )
         except Skip:
-            pass
+            self.begun.pop()
         finally:
             slow_disk = any(start < z for _, z in self.disk_stalls)
             self.counts["episodes not timed, as the machine's disk was slow"] += slow_disk
@@ -157,8 +174,8 @@ class Round(Stage):
                     )
                 )
 
-    def play(self, seconds: float, allowed: list[str]) -> None:
-        cluster = self.cluster
+    def play(self, seconds: float, chosen: list[str]) -> None:
+        cluster, allowed = self.cluster, chosen or [name for name, kind in EPISODES.items() if kind.weight]
         for name, blocks in SIZES.items():
             cluster.must("volume", "create", name, "--size", blocks * BLOCK)
         self.sweep("fill")
@@ -171,7 +188,8 @@ class Round(Stage):
             background = [pool.submit(self.change_volumes), pool.submit(self.watch_the_disk)]
             try:
                 self.one_episode("calm")
-                self.one_episode(allowed[self.seed % len(allowed)])  # so that a long run leaves none out
+                for name in chosen or [allowed[self.seed % len(allowed)]]:  # so that a long run leaves none out
+                    self.one_episode(name)
                 while time.monotonic() < deadline and not any(task.done() for task in background):
                     self.one_episode(self.random.choices(allowed, [EPISODES[name].weight or 1 for name in allowed])[0])
             finally:
@@ -204,7 +222,14 @@ class Round(Stage):
         if not self.counts["slots spoiled"] and any(row["repairs"] for row in self.counters.values()):
             self.counts["rounds with repairs but no damage"] += 1
         calls = [call for path in self.home.glob("*.calls") for call in record.load(path)] + self.operator_calls
+        refusals = list(lives.needless_refusals(calls, self.disturbed, self.episodes))
+        self.counts["calls on clones and their kin"] = sum(c.volume >= record.FAMILY for c in calls)
+        calls = lives.split(calls, self.beginnings)
         judge = history.Judge(calls, self.deaths, self.episodes, self.deleted).everything()
+        self.counts["reads of inherited blocks"] = sum(
+            c.volume >= record.FAMILY and c.kind <= record.DECLINE and c.version == lives.INHERITED for c in calls
+        )
+        judge.failures += refusals
         judge.failures += [flaw for snapshot in self.snapshots for flaw in snapshots.flaws(snapshot, judge.blocks)]
         return judge
 
@@ -213,10 +238,7 @@ def main() -> None:
     (home, disk), seed = isolate(), int(sys.argv[2])
     game = Round(Path(sys.argv[1]), home, disk, seed)
     try:
-        game.play(
-            float(sys.argv[3]),
-            sys.argv[4].split(",") if sys.argv[4:] else [name for name, kind in EPISODES.items() if kind.weight],
-        )
+        game.play(float(sys.argv[3]), sys.argv[4].split(",") if sys.argv[4:] else [])
     except Broken as error:
         game.fail(*str(error).split(": ", 1))
     game.cluster.stopped.update(game.cluster.processes.values())
@@ -241,12 +263,14 @@ def main() -> None:
             shutil.copy(path, folder)
         (folder / "all.calls").write_bytes(b"".join(record.LAYOUT.pack(*call) for call in judge.calls))
         (folder / "facts").write_bytes(pickle.dumps((game.deaths, game.episodes, game.deleted)))
+        (folder / "moments").write_bytes(pickle.dumps((game.snapshots, game.beginnings)))
     print(
         json.dumps(
             {
                 "seed": seed,
                 "settings": game.settings,
                 "episodes": list(EPISODES),
+                "begun": game.begun,
                 "counts": game.counts + judge.tally(),
                 "longest": judge.longest,
                 "failures": failures,

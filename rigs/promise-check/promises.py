@@ -127,6 +127,7 @@ PROMISES = {
     ),
     "V14": Promise("A relay's failure gives no wrong answer, and another takes over", ["relays struck", "episodes"]),
     "V15": Promise("Idle shards fail over, and lose their leases, as busy ones do", ["faults while idle", "episodes"]),
+    "V16": Promise("Coordinators restart one at a time while the cluster serves, even beside a dead one", ["episodes"]),
     "V17": Promise(
         "After a cold start a missing disk's shards wait, and go on within 5 s of its return or `declare-lost`",
         ["calls that V17 bars", "episodes"],
@@ -136,6 +137,16 @@ PROMISES = {
         "Beside a dead coordinator, one that is killed goes on within 5 s, unless its disk is old",
         ["coordinators killed beside a dead one", "episodes"],
     ),
+    "V20": Promise("A server that freezes or is cut off holds a call for 1.5 s at most", ["episodes"]),
+    "V21": Promise("A pause of 150 ms costs no shard", ["short pauses", "episodes"]),
+    "V22": Promise("A server that turns distant or lossy holds a call for 2.5 s at most", ["episodes"]),
+    "H1": Promise(
+        "Only the sick end of a link is put out, and nobody if all are equally slow",
+        ["episodes", "times that all were slow"],
+    ),
+    "H2": Promise("A server that is out returns by itself", ["episodes"]),
+    "H3": Promise("`status` names a sick server", ["episodes", "sick servers named"]),
+    "H4": Promise("Work beyond the cluster's rate costs only time", ["episodes"]),
     "G1": Promise(
         "A damaged copy is repaired, and never served",
         ["episodes", "slots spoiled", "servers' repairs", "suspect disks cleared"],
@@ -155,13 +166,60 @@ PROMISES = {
     "M2": Promise("A drained server can be erased", ["drained servers erased"]),
     "M3": Promise("`ok-to-stop` can be trusted", ["episodes"]),
     "M4": Promise("So can `healthy`, and no sound disk is called suspect", ["episodes"]),
+    "M5": Promise(
+        "`declare-lost` frees an awaited server's shards with no loss, and refuses a server that runs",
+        ["awaited servers declared lost"],
+    ),
     "M6": Promise("Coordinators come and go under load", ["episodes"]),
     "M9": Promise("A change of their set holds calls for 2 s at most", ["episodes"]),
     "M10": Promise("`status` is not healthy while calls time out", ["statuses after a timeout", "episodes"]),
+    "B1": Promise("A backup of a volume in use is of one moment", ["full backups", "blocks of imports"]),
     "B2": Promise("A fuzzy export's blocks are whole and fresh", ["exported blocks", "exports that a fault met"]),
+    "B3": Promise("An import that is interrupted can be run again", ["full backups", "increments"]),
+    "B5": Promise("A chain that lacks a part is refused", ["chains with a gap"]),
+    "B7": Promise(
+        "A backup and its increments give the last one's moment, also across resizes and rollbacks", ["increments"]
+    ),
     "SN1": Promise("A snapshot has every write acknowledged before its command", ["snapshots", "blocks of snapshots"]),
     "SN2": Promise("It has no write without those acknowledged before that one began", ["snapshots"]),
     "SN3": Promise("Its blocks are whole, and never change", ["snapshots read again", "snapshots that failed"]),
+    "SN4": Promise("After an accepted loss no earlier snapshot or backup is built on", ["commands that a loss bars"]),
+    "CL1": Promise(
+        "A clone begins as its parent is, at version 1, and neither volume shows the other's writes",
+        ["clones", "clones of clones", "reads of inherited blocks", "calls on clones and their kin"],
+    ),
+    "CL2": Promise(
+        "A flatten changes no block, version or snapshot, and the parent can then go",
+        ["clones flattened", "parents deleted after a flatten"],
+    ),
+    "CL3": Promise("A parent cannot be deleted", ["clones"]),
+    "CL4": Promise("A clone that is deleted under writers harms no other volume", ["clones deleted under writers"]),
+    "CL5": Promise(
+        "A volume stays in use while it is cloned, flattened, backed up or replicated",
+        ["calls on clones and their kin"],
+    ),
+    "RB1": Promise(
+        "A rollback gives a volume the snapshot's size and blocks, in every cache too",
+        ["rollbacks", "shrinks in a family"],
+    ),
+    "RB2": Promise(
+        "One that is killed leaves the volume closed until another ends", ["rollbacks that were left closed"]
+    ),
+    "SS1": Promise(
+        "A promoted replica is a whole moment, no older than its last whole round",
+        ["promotions", "whole rounds", "kills of the second site"],
+    ),
+    "SS2": Promise("Nobody reads a replica before its promotion", ["whole rounds"]),
+    "SS3": Promise("The first site never overwrites a promoted volume", ["ways back"]),
+    "SS4": Promise("The way back loses nothing, and a snapshot keeps the writes that diverged", ["ways back"]),
+    "X8": Promise(
+        "A watcher and an operator may do what their roles allow, and no more",
+        ["commands that a role may not run", "commands that a role may run"],
+    ),
+    "X9": Promise("The access log has commands, openings and refusals", ["lines looked for in the access log"]),
+    "X10": Promise(
+        "The authority changes while the cluster serves, and the old one's credentials end", ["changes of authority"]
+    ),
     "E1": Promise("An attachment shuts everyone else out", ["attachments", "calls refused as attached"]),
     "E2": Promise("An attached engine's buffers are fresh", ["uses of an attached engine's buffer"]),
     "E3": Promise("So are those that a shared engine holds", ["uses of a shared engine's buffer"]),

@@ -50,6 +50,7 @@ SOURCES = ["", "own cache", "storage RAM", "a peer", "flash", "read-ahead"]
 LOCAL, RAM, PEER, FLASH, AHEAD = range(1, 6)
 ABANDONED, SLOW, SHOWN_TORN, PIPELINED, CHANGED, REPEATED = 1, 2, 4, 8, 16, 32
 MAIN, COLD, ELASTIC, OWNED, TEMP = range(5)
+FAMILY, FAMILY_BLOCKS = 1000, 768  # volumes from this number on are those of family.py
 STATUSES = [
     "ok",
     "invalid",
@@ -165,6 +166,19 @@ class Snapshot(NamedTuple):
     start: int  # of its command
     end: int
     pages: dict[Place, tuple[int, int]]  # the value and the checksum of each
+    promise: str = ""  # that a flaw breaks, if this is a backup or a replica
+
+
+class Beginning(NamedTuple):
+    """A clone, a rollback or a promotion gives a volume a snapshot's blocks. From then on it is judged as a new volume."""
+
+    life: int  # the number that it then has
+    values: dict[int, int]  # by block
+    start: int  # until then nothing had been answered from the new blocks
+    end: int
+    version: int = 0  # of those blocks, if the manual names one
+    earlier: int = 0  # the number that it had before, under which the nodes go on recording
+    may_repeat: bool = False  # an attempt that failed may have taken effect too
 
 
 class Failure(NamedTuple):

@@ -30,7 +30,7 @@ def flaws(snapshot: Snapshot, blocks: dict[Place, list[Call]]) -> Iterator[Failu
 
     def flaw(promise: str, place: Place, text: str) -> Failure:
         value = snapshot.pages[place][0]
-        return Failure([promise], snapshot.start, f"{value:x} in {place} of {snapshot.name} {text}")
+        return Failure([snapshot.promise or promise], snapshot.start, f"{value:x} in {place} of {snapshot.name} {text}")
 
     moment = snapshot.start
     for place, (value, crc) in snapshot.pages.items():
@@ -48,43 +48,48 @@ def flaws(snapshot: Snapshot, blocks: dict[Place, list[Call]]) -> Iterator[Failu
             yield flaw("SN2", place, f"was replaced before {moment / SECOND:.6f}, when a write that it holds began")
 
 
-def pages_of(stage: Stage, name: str) -> dict[Place, tuple[int, int]]:
+def exported(stage: Stage, name: str, number: int, promise: str, *flags: object) -> dict[Place, tuple[int, int]]:
     pages, image = {}, stage.home / "snapshot"
-    for volume, number in VOLUMES.items():
-        image.unlink(missing_ok=True)
-        stage.insist("volume", "export", f"{volume}@{name}", image, "--raw", promise="SN3")
-        with open(image, "rb") as file:
-            for block, page in enumerate(iter(lambda: file.read(BLOCK), b"")):
-                pages[number, block] = int.from_bytes(page[:8], "little"), zlib.crc32(page)
+    stage.insist("volume", "export", name, image, "--raw", *flags, promise=promise)
+    with open(image, "rb") as file:
+        for block, page in enumerate(iter(lambda: file.read(BLOCK), b"")):
+            pages[number, block] = int.from_bytes(page[:8], "little"), zlib.crc32(page)
     image.unlink()
     return pages
 
 
-def delete(stage: Stage, name: str) -> None:
-    for volume in VOLUMES:
+def pages_of(stage: Stage, name: str, volumes: dict[str, int]) -> dict[Place, tuple[int, int]]:
+    pages: dict[Place, tuple[int, int]] = {}
+    for volume, number in volumes.items():
+        pages |= exported(stage, f"{volume}@{name}", number, "SN3")
+    return pages
+
+
+def delete(stage: Stage, name: str, volumes: dict[str, int]) -> None:
+    for volume in volumes:
         stage.insist("snapshot", "delete", f"{volume}@{name}", "--yes", done="no snapshot", promise="SN3")
 
 
-def take(stage: Stage) -> Snapshot | None:
+def take(stage: Stage, volumes: dict[str, int] = VOLUMES) -> Snapshot | None:
     """One that a fault has stopped is deleted, whatever state it is in."""
     name, start = f"at{time.monotonic_ns()}", time.monotonic_ns()
-    code = stage.cluster.run("snapshot", "create", *(f"{volume}@{name}" for volume in VOLUMES))[0]
+    code = stage.cluster.run("snapshot", "create", *(f"{volume}@{name}" for volume in volumes))[0]
     end = time.monotonic_ns()
     if code:
         stage.counts["snapshots that failed"] += 1
-        delete(stage, name)
+        delete(stage, name, volumes)
         return None
-    stage.snapshots.append(snapshot := Snapshot(name, start, end, pages_of(stage, name)))
+    stage.snapshots.append(snapshot := Snapshot(name, start, end, pages_of(stage, name, volumes)))
     stage.counts.update({"snapshots": 1, "blocks of snapshots": len(snapshot.pages)})
     return snapshot
 
 
-def reread_and_delete(stage: Stage, snapshot: Snapshot) -> None:
-    pages = pages_of(stage, snapshot.name)
+def reread_and_delete(stage: Stage, snapshot: Snapshot, volumes: dict[str, int] = VOLUMES) -> None:
+    pages = pages_of(stage, snapshot.name, volumes)
     stage.counts["snapshots read again"] += 1
     if changed := [place for place, page in snapshot.pages.items() if pages.get(place) != page]:
         stage.fail("SN3", f"{len(changed)} blocks of {snapshot.name} have changed, such as {changed[:3]}")
-    delete(stage, snapshot.name)
+    delete(stage, snapshot.name, volumes)
 
 
 @episode(6, "")

@@ -18,7 +18,7 @@ from typing import NamedTuple, TypeVar
 
 import record
 from cluster import HERE, Broken, Cluster, Json, address
-from record import Call, Episode, Failure, Outage, Snapshot
+from record import Beginning, Call, Episode, Failure, Outage, Snapshot
 
 T = TypeVar("T")
 BLOCK, STRIPE_BLOCKS = 8192, 16
@@ -101,12 +101,15 @@ class Stage:
         data = disk if self.settings["medium"] == "disk" else home
         for_file = {key: it for key, it in self.settings.items() if key not in RIG_SETTINGS and it != "default"}
         self.cluster = Cluster(binary, home, data, int(self.settings["servers"]), for_file, seed)
-        self.next = {"s": len(self.cluster.servers), "c": 3, "n": 1}
+        self.next = {"s": len(self.cluster.servers), "c": 3, "n": 1, "v": record.FAMILY}
         self.counts: Counter[str] = Counter()
         self.failures: list[Failure] = []
         self.episodes: list[Episode] = []
+        self.begun: list[str] = []  # also one that has broken the round off
         self.operator_calls: list[Call] = []
         self.snapshots: list[Snapshot] = []
+        self.beginnings: list[Beginning] = []
+        self.disturbed: dict[int, int] = {}  # when a command first gave a volume of a family cause to refuse calls
         self.numbers: dict[str, int] = {}  # of the process that runs on each node's host
         self.deaths: dict[int, int] = {}
         self.deleted: dict[int, int] = {}
@@ -130,8 +133,7 @@ class Stage:
 
     def node(self, name: str, mode: str, **env: object) -> None:
         choose, cluster = self.random.choice, self.cluster
-        number = self.numbers[name] = self.next["n"]
-        self.next["n"] += 1
+        number = self.numbers[name] = self.number("n")
         own = {
             "read_ahead": choose(["auto", "auto", "fetch", "stage"]),
             "population": choose(["by-load", "ship", "reload"]),
@@ -326,9 +328,13 @@ class Stage:
             time.sleep(min(attempt, 2))
             attempt += 1
 
+    def number(self, role: str) -> int:
+        with self.cluster.lock:
+            self.next[role] += 1
+            return self.next[role] - 1
+
     def newcomer(self, role: str) -> str:
-        self.next[role] += 1
-        return f"{role}{self.next[role] - 1}"
+        return f"{role}{self.number(role)}"
 
     def join(self, *flags: object) -> None:
         new = self.newcomer("s")

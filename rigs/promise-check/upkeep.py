@@ -1,8 +1,10 @@
 """The episodes in which damage is repaired, or an operator changes the servers or the coordinators."""
 
+import signal
 import time
+from contextlib import nullcontext
 
-from cluster import address
+from cluster import Broken, address
 from stage import Skip, Stage, episode
 
 # ---- Damage to one server's disk
@@ -98,4 +100,48 @@ def three_or_five(stage: Stage) -> None:
     stage.stop_for_good(*old)
 
 
-# ---- The round
+@episode(2, "", "V16")
+def restart_coordinators(stage: Stage) -> None:
+    """One at a time, even beside a dead one."""
+    cluster = stage.cluster
+    first, *others = stage.random.sample(cluster.coordinators, len(cluster.coordinators))
+    with cluster.killed(first) if stage.one_of("all are up", "one is dead") == "one is dead" else nullcontext():
+        for name in others:
+            time.sleep(3.5)
+            with cluster.killed(name, how=signal.SIGTERM):
+                pass
+        time.sleep(6)  # a longer wait than is allowed, if only the dead one's return ends it
+
+
+@episode(4, "P1 S4 M5")
+def awaited_server(stage: Stage) -> None:
+    """The runbook's steps for `server-awaited`. A server loses its disk, before a power cut or in it."""
+    cluster, lost = stage.cluster, stage.server()
+    partner, words = stage.server(lost), ("declare-lost", lost[1:])
+    cluster.erase(lost)
+    time.sleep(stage.one_of(0, 2))
+    with cluster.killed(*cluster.servers, *cluster.coordinators):
+        pass
+    if stage.one_of("down", "on an empty directory") != "down":
+        cluster.start(lost)
+    advice = f"`onecopy declare-lost {lost[1:]}`"
+    cluster.until(
+        f"asking for {advice}",
+        lambda status: any(it["code"] == "server-awaited" and advice in str(it) for it in status.get("warnings", [])),
+        promise="M5",
+    )
+    time.sleep(2)
+    if not cluster.run("declare-lost", partner[1:], "--yes")[0]:
+        raise Broken(f"M5: {partner} was declared lost, though it runs")
+    plan = stage.insist(*words, "--dry-run", promise="M5")
+    if plan["applied"] or plan["at_risk"] or not cluster.status()["shards"]["not_serving"]:
+        stage.fail("M5", f"the dry run had an effect, or names a risk where partners have every write: {plan}")
+    stage.insist(*words, "--yes", promise="M5")
+    cluster.until("serving", lambda status: status and not status["shards"]["not_serving"], 10, "M5")
+    stage.expect_whole("M5")
+    cluster.start(lost)
+    cluster.settle()
+    with cluster.killed(partner):
+        cluster.erase(partner)
+        stage.expect_whole("M5")
+    stage.counts["awaited servers declared lost"] += 1

@@ -35,6 +35,9 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     save: Option<PathBuf>,
     /// Write this server's copy of each block as its new version, and set the other copies aside
+    // Makes lost blocks readable. Off, as the copy may be older than an acknowledged write. Give it
+    // once you have checked what `--save` wrote. See
+    // journal/bugs/1096-recover-believes-a-cleared-disk.md.
     #[arg(long, value_name = "K")]
     restore_from: Option<u32>,
     /// Write zeros as each block's new version, and set its copies aside

@@ -39,6 +39,8 @@ pub struct Options {
     /// A new file, a pipe or a device; or - for standard output
     image: PathBuf,
     /// Make an increment, which has only the changes since this backup or increment
+    // With 1% changed it took 1% of the bytes and under 3% of the time. Off, as an import then
+    // needs the whole chain. Give it between full backups. See journal/increments.md.
     #[arg(long, value_name = "EARLIER_FILE", conflicts_with_all = ["raw", "fuzzy"])]
     since: Option<PathBuf>,
     /// Write the volume's bytes and nothing else, for other programs. Nothing shows damage to those

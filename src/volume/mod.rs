@@ -110,6 +110,8 @@ pub enum Command {
         yes: bool,
     },
     /// Choose whether a volume's evicted blocks land in storage RAM
+    // `off` leaves all RAM to the other volumes. It is not the default, as a miss then took 322 µs
+    // against 171. Use it for a volume that is read once. See journal/baseline.md.
     VictimCache {
         /// The volume
         name: String,
@@ -128,6 +130,9 @@ pub enum Command {
         on: bool,
     },
     /// Limit how much storage RAM a volume may take, so that it cannot push the others out
+    // Keeps RAM for the other volumes; their gain was not measured. Off, as the policy then cannot
+    // give it to the blocks with the most hits. Set it for a clone or a volume of reports. See
+    // journal/replacement-policy.md and journal/ram-between-lanes.md.
     RamLimit {
         /// The volume
         name: String,

@@ -15,7 +15,7 @@ use onecopy_inspect::{Lister, Snapshots};
 use onecopy_map_rules::{RewriteEdit, check_open};
 use onecopy_wire::map::{Volume, Volumes};
 use onecopy_wire::rewrite::{Base, Pairing};
-use onecopy_wire::snapshot::Snapshot;
+use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ClusterId, NodeId};
 use roaring::RoaringTreemap;
@@ -27,6 +27,9 @@ use super::show::date;
 use crate::global::Global;
 use crate::output::{remark, size};
 
+const PERHAPS_PROMOTED: &str = "the other cluster has been restored, and may have forgotten a \
+    promotion; if there was one, promote it again with --salvage, and if not, overwrite it with --full";
+
 #[derive(clap::Args)]
 pub struct Options {
     /// The volume. Its replica has the same name
@@ -35,9 +38,11 @@ pub struct Options {
     #[arg(long, value_name = "CLUSTER_FILE")]
     to: PathBuf,
     /// Begin a round this often, and go on through faults. Without it, there is one round
+    // Bounds the lag: 11 s at worst with 10s. Off, as the command then never ends, and each round
+    // uses up an id. Give it in a service. See journal/rollback-and-replicas.md.
     #[arg(long, value_name = "T", value_parser = parse_interval)]
     every: Option<Duration>,
-    /// Copy every block in the first round, as is needed after a loss or a restore here
+    /// Copy every block in the first round, as is needed after a loss or a restore
     // Gets a replica going again; it gains no speed. Off, as the replica may have the only copy of
     // what was lost. Give it once that is saved. See journal/rollback-and-replicas.md.
     #[arg(long)]
@@ -165,17 +170,26 @@ impl Pair {
         let volumes = self.replica.control.volumes()?;
         let gone = || Refusal::VolumeDeleted(replica.name.clone());
         let pairing = volumes.pairing(replica.id).ok_or_else(gone)?;
+        let previous = volumes.closure(replica.id).and_then(|it| volumes.snapshot(it.snapshot?));
+        let (previous, bases) =
+            (previous.map(|it| it.1), pairing.bases.as_ref().filter(|_| !is_full));
+        if let Some([own, _]) = bases {
+            // A restore vouches for the moment only if it had the latest map.
+            let is_vouched_for = previous.is_some_and(|it| it.state == SnapshotState::Named);
+            let is_known = is_vouched_for || self.replica.control.mark(Some(own.mark))?.is_some();
+            ensure!(is_known, Final(PERHAPS_PROMOTED.into()));
+        }
         let sent = snapshots(&self.file).take_temporary(&self.source, ".replicate-")?;
         let Snapshot { id, blocks, taken_at, .. } = sent.snapshot;
         let (mut here, mut there) = (lister(&self.file)?, lister(&other)?);
         let (base, losses) = (here.base(id)?.ok_or(Failure::Doubtful)?, there.losses());
         self.replica.fit(blocks)?;
-        let bases = pairing.bases.as_ref().filter(|_| !is_full);
         let changed = bases.map(|it| changes(it, [&mut there, &mut here])).transpose()?;
         let mut changed = match changed.flatten() {
             Some(changed) => changed,
             None => here.with_data(id, 0..blocks)? | there.with_data(replica.id, 0..blocks)?,
         };
+        changed |= self.replica.lost_blocks()?;
         self.replica.copy(&self.client.volume(&sent.name())?, &mut changed, false)?;
         // A loss meanwhile may have taken blocks out of the listing.
         ensure!(here.base(id)?.is_some(), Failure::Doubtful);
@@ -184,8 +198,7 @@ impl Pair {
         let own = own.context("the other cluster has accepted a loss meanwhile")?;
         let pairing = Pairing { taken_at, bases: Some([own, base]), ..pairing.clone() };
         self.replica.step(RewriteEdit::Receive(pairing.into(), moment.snapshot.id))?;
-        let previous = volumes.closure(replica.id).and_then(|it| volumes.snapshot(it.snapshot?));
-        if let Some((_, previous)) = previous.filter(|(_, it)| it.is_temporary()) {
+        if let Some(previous) = previous.filter(|it| it.is_temporary()) {
             // If this fails, the coordinators delete it.
             let _ = snapshots(&other).delete(&replica, previous.id);
         }

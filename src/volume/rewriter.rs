@@ -14,6 +14,11 @@ use roaring::RoaringTreemap;
 
 use super::{BATCH, PRIMARY_TIMEOUT, chunks, progress, scan, shrink};
 
+/// A block of the snapshot that is being copied.
+#[derive(Debug, thiserror::Error)]
+#[error("block {0} is damaged on every disk in service; see `onecopy status`")]
+pub struct Unreadable(u64);
+
 pub struct Rewriter {
     pub file: ClusterFile,
     pub control: Control,
@@ -77,11 +82,32 @@ impl Rewriter {
 
     /// Gives the volume this size, and finishes any shrink.
     pub fn fit(&mut self, blocks: u64) -> Result<()> {
+        // An earlier tool may have stopped in one, and `volume resize` refuses a closed volume.
+        self.finish_shrink()?;
         if blocks != self.record.blocks {
             self.prepare_to_fit(blocks)?;
             self.step(RewriteEdit::Refit(blocks))?;
+            self.finish_shrink()?;
         }
-        self.record = shrink::finish(&self.file, &self.control, self.record.clone())?;
+        Ok(())
+    }
+
+    /// Those of its blocks that a read or the scrub has found lost.
+    pub fn lost_blocks(&self) -> Result<RoaringTreemap> {
+        let file = self.file.as_of(&self.control.map()?);
+        let mut lost = onecopy_inspect::lost_blocks(&file).by_volume;
+        let mut own = lost.remove(&self.record.id).unwrap_or_default();
+        own.remove_range(self.record.blocks..);
+        Ok(own)
+    }
+
+    /// Discards `blocks`, and waits until the primaries know of the room.
+    pub fn free(&self, blocks: &RoaringTreemap) -> Result<()> {
+        for batch in chunks(blocks.iter(), BATCH) {
+            let discarded = self.volume.batch(batch.into_iter().map(Request::Discard));
+            discarded.into_iter().try_for_each(|result| result.map(drop))?;
+        }
+        onecopy_inspect::await_leases();
         Ok(())
     }
 
@@ -102,10 +128,8 @@ impl Rewriter {
             for pages in scanned {
                 let pages = pages?;
                 lost_blocks.extend(pages.iter().filter(|it| it.1.is_none()).map(|it| it.0));
-                if let (Some(block), false) = (lost_blocks.first(), may_lose) {
-                    bail!(
-                        "block {block} is damaged on every disk in service; see `onecopy status`"
-                    );
+                if let (Some(&block), false) = (lost_blocks.first(), may_lose) {
+                    bail!(Unreadable(block));
                 }
                 let written = self.volume.batch(pages.iter().map(request));
                 written.into_iter().try_for_each(|result| result.map(drop))?;
@@ -113,6 +137,11 @@ impl Rewriter {
             }
             Ok(lost_blocks)
         })
+    }
+
+    fn finish_shrink(&mut self) -> Result<()> {
+        self.record = shrink::finish(&self.file, &self.control, self.record.clone())?;
+        Ok(())
     }
 
     fn attach(&self, access: Access) -> Result<Attached> {

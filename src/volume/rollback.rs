@@ -4,27 +4,31 @@
 //! The blocks to write are those above the snapshot's cuts, so a second run finds all that is left.
 
 use anyhow::{Context, Result, ensure};
-use onecopy_client::Attached;
+use onecopy_client::{Attached, Error, Failure};
 use onecopy_cluster::{ClusterFile, Control, Refusal};
 use onecopy_inspect::{Lister, Snapshots};
 use onecopy_map_rules::RewriteEdit;
 use onecopy_wire::map::{Volume, Volumes};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 use onecopy_wire::{Version, VolumeId};
+use roaring::RoaringTreemap;
 use serde::Serialize;
 
 use super::PRIMARY_TIMEOUT;
-use super::rewriter::Rewriter;
+use super::rewriter::{Rewriter, Unreadable};
 use super::show::{date, ensure_none_lost};
 use crate::global::Global;
 use crate::output::{confirm, size};
 
 const DOUBTFUL: &str = "the cluster has lost writes since the snapshot was taken, so it may have \
     blocks of other moments; to go on with what is left of it, add --salvage";
+const UNREADABLE: &str =
+    "bring back any server that is away, or give the block up for good with --salvage";
 
 #[derive(clap::Args)]
 pub struct Flags {
-    /// Go on with a doubtful snapshot, though it may be of no single moment. It then exits 1
+    /// Go on with a doubtful snapshot, which may be of no single moment, or past a replica's
+    /// unreadable blocks. It then exits 1
     // Opens what is left after an accepted loss; no gain was measured. Off, as a database may not
     // recover from it. Use it if no backup is newer. See journal/rollback-and-replicas.md.
     #[arg(long)]
@@ -89,7 +93,7 @@ fn finish(mut rewriter: Rewriter, attached: &Attached, flags: &Flags) -> Result<
         let snapshot = goal(&volumes, &volume);
         flags.check(snapshot)?;
         let (written_blocks, lost_blocks) = match snapshot {
-            Some(snapshot) => write_back(&mut rewriter, snapshot)?,
+            Some(snapshot) => write_back(&mut rewriter, snapshot, flags)?,
             None => Default::default(),
         };
         // A loss meanwhile may have taken some of those writes.
@@ -112,18 +116,42 @@ fn finish(mut rewriter: Rewriter, attached: &Attached, flags: &Flags) -> Result<
     Ok(done)
 }
 
-/// Gives how many blocks it wrote, and which of them are lost.
-fn write_back(rewriter: &mut Rewriter, snapshot: &Snapshot) -> Result<(u64, Vec<u64>)> {
+/// Gives how many blocks it wrote, and those that the volume lacks.
+fn write_back(
+    rewriter: &mut Rewriter,
+    snapshot: &Snapshot,
+    flags: &Flags,
+) -> Result<(u64, Vec<u64>)> {
+    let mut lister = Lister::new(&rewriter.file, PRIMARY_TIMEOUT)?;
+    let cuts = lister.cuts(snapshot.id)?;
+    // No disk has that moment, so its size would only cut off what is left.
+    if flags.salvage && cuts.iter().all(Option::is_none) {
+        return Ok(Default::default());
+    }
     rewriter.fit(snapshot.blocks)?;
     let name = format!("{}@{}", rewriter.record.name, snapshot.name);
     let source = crate::block::open(&rewriter.file, &name)?.salvaging();
-    let mut lister = Lister::new(&rewriter.file, PRIMARY_TIMEOUT)?;
-    let cuts = lister.cuts(snapshot.id)?;
     // A shard that has lost its marker has nothing else to go back to.
     let cut = |shard: onecopy_wire::ShardId| cuts[shard.0 as usize].unwrap_or(Version(u64::MAX));
     let mut changed = lister.changed(rewriter.record.id, cut)?;
-    let lost_blocks = rewriter.copy(&source, &mut changed, true)?;
-    Ok((changed.len(), lost_blocks))
+    // A replica's moment goes at the end, and with it any good copy on a server that is away.
+    let may_lose = flags.salvage || !snapshot.is_temporary();
+    let mut copied = rewriter.copy(&source, &mut changed, may_lose);
+    if copied.as_ref().is_err_and(is_disk_full) {
+        // The writes that are being undone may be what has filled it.
+        rewriter.free(&changed)?;
+        copied = rewriter.copy(&source, &mut changed, may_lose);
+    }
+    let marked = copied.map_err(|error| match error.is::<Unreadable>() {
+        true => error.context(UNREADABLE),
+        false => error,
+    })?;
+    let lost_blocks = (rewriter.lost_blocks()? - &changed) | RoaringTreemap::from_iter(marked);
+    Ok((changed.len(), lost_blocks.into_iter().collect()))
+}
+
+fn is_disk_full(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Failed { cause: Failure::DiskFull, .. }))
 }
 
 impl Flags {

@@ -4,19 +4,36 @@
 //! keeps the volume from growing until every disk has them, and each primary lists what is left. So a
 //! shrink can stop anywhere and be run again, and takes as long as there is data, whatever the size.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{Error, Request};
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
-use onecopy_inspect::{Lister, await_leases};
-use onecopy_wire::map::{ShardEntry, Volume};
+use onecopy_inspect::{Lister, await_leases, name_some};
+use onecopy_wire::map::{ClusterMap, ShardEntry, Volume};
 use onecopy_wire::{BLOCK_SIZE, BlockAddr, Version};
 
 use super::{PRIMARY_TIMEOUT, progress};
 use crate::output::remark;
 
-const OLD_COPIES: &str = "a disk that is out of sync may still have the blocks that were cut off, so \
-    the volume cannot grow until every shard has its mirror, none is moving, and none that has moved \
-    has a damaged block or a suspect disk; see `onecopy status`";
+/// Why no shrink can end as the map is, and what the operator does about that.
+fn old_copies(map: &ClusterMap) -> String {
+    let kept = map.shards.iter().filter(|it| it.former.is_checked);
+    let keepers = BTreeSet::from_iter(kept.flat_map(|it| it.former.iter()));
+    let until = match name_some("server", keepers) {
+        Some(keepers) => format!(
+            "the moved shards that are kept on {keepers} have every block on sound disks again; \
+             erase no disk, write what `onecopy lost-blocks` lists again or put it back with \
+             `onecopy recover`, delete any snapshot that it still lists, replace any disk that \
+             `onecopy status` calls suspect, and repeat this"
+        ),
+        None => "every shard has its mirror, and none is moving; see `onecopy status`".into(),
+    };
+    format!(
+        "a disk that is out of sync may still have the blocks that were cut off, so the volume \
+         cannot grow until {until}"
+    )
+}
 
 /// Finishes the volume's shrink, if it has one under way and no disk has missed it.
 pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Result<Volume> {
@@ -33,7 +50,7 @@ pub fn finish(file: &ClusterFile, control: &Control, mut volume: Volume) -> Resu
             // The volume changed during the sweep, which may have used an outdated size.
             Err(ControlError::Refused(Refusal::Stale)) => {}
             Err(ControlError::Refused(Refusal::StillShrinking(_))) => {
-                remark(OLD_COPIES);
+                remark(old_copies(&control.map()?));
                 break;
             }
             finished => volume = finished?,
@@ -53,10 +70,10 @@ pub fn clear_for_growth(file: &ClusterFile, control: &Control, volume: &Volume) 
     let map = control.map()?;
     let (revision, is_mirrored) =
         (map.volumes.revision, !map.shards.iter().any(ShardEntry::may_have_old_copy));
-    ensure!(is_mirrored || !volume.shrinking, OLD_COPIES);
+    ensure!(is_mirrored || !volume.shrinking, old_copies(&map));
     if map.shards.iter().any(has_lost) {
         let mut discard = discarder(file, volume)?;
-        let redo = |left: &_| if is_mirrored { discard(left) } else { bail!(OLD_COPIES) };
+        let redo = |left: &_| if is_mirrored { discard(left) } else { bail!(old_copies(&map)) };
         sweep(file, volume, revision, has_lost, redo).context(
             "the volume was not grown, as an accepted loss may have left old blocks past its end; \
              try again once every shard serves",

@@ -83,6 +83,11 @@ fn promises_hold_while_some_links_stall() {
 }
 
 #[test]
+fn promises_hold_for_increments_rollbacks_and_replicas() {
+    passes(Onecopy::new("chaos --mixed copies --kinds kill-with-leader"));
+}
+
+#[test]
 fn a_running_cluster_takes_the_load_once() {
     let (cluster, dir) = (TestCluster::start(2), scratch());
     let run = || cluster.onecopy("chaos mixed --duration 3s --dir").arg(dir.path());

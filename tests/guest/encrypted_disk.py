@@ -32,7 +32,10 @@ def run(site: Site) -> None:
         with open(site.dir / disk, "wb") as file:
             file.truncate(1 << 30)
     site.boot(*disks)
-    site.run("DISK=/dev/vdb K=0\n" + recipe("security.md", "Encrypted disks"))
+    encrypt = "DISK=/dev/vdb DIR=/var/lib/onecopy/server-0\n" + recipe("security.md", "Encrypted disks")
+    site.run(encrypt)
+    # A second run must leave the key of the disk that is in use, which the next boot needs.
+    site.fails(encrypt, "in use")
     site.run(CLUSTER)
     await_health(site)
     site.run(f"{ONECOPY} volume create cards --size 8MiB; printf %-8192s {CARD} >block; sync")
@@ -46,7 +49,7 @@ def run(site: Site) -> None:
     site.run(f"systemctl stop onecopy-server@1; {ONECOPY} read cards 7 | cmp - block")
     say("the encrypted disk alone serves it after a power cut")
 
-    site.run("echo wrong >/etc/cryptsetup-keys.d/onecopy0.key; sync")
+    site.run("echo wrong | tee /etc/cryptsetup-keys.d/*.key; sync")
     site.kill("guest")
     site.boot(*disks)
     site.attempt("timeout 30 systemctl start onecopy-server@0")

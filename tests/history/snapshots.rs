@@ -2,11 +2,19 @@
 
 use std::fs;
 
-use onecopy_client::Placement;
+use onecopy_client::{Access, Attached, Placement};
+use onecopy_cluster::Control;
 use onecopy_inspect::status;
+use onecopy_map_rules::RewriteEdit;
+use onecopy_wire::map::Volume;
+use onecopy_wire::rewrite::Pairing;
+use onecopy_wire::{NodeId, VolumeId};
 
 use crate::backups::{backup, lose_coordinators, restore_despite, restore_from};
-use crate::common::{TestCluster, eventually, fill, let_disks_note_their_commits, server};
+use crate::common::{
+    Onecopy, PATIENCE, TestCluster, assert_holds, eventually, fill, let_disks_note_their_commits,
+    server,
+};
 use crate::{BLOCKS, COORDINATORS, copy, expect, filled, kill_all, supervise, write};
 
 fn states(cluster: &TestCluster) -> Vec<String> {
@@ -140,4 +148,111 @@ fn without_their_records_it_keeps_a_clones_blocks_and_opens_none() {
         cluster.onecopy(&format!("read recovered-{id} 0")).fails("has not finished");
     }
     expect(&cluster, "v", 2);
+}
+
+/// The coordinators' backup shows a replica of `source`'s volume. It is then promoted, grown and written.
+fn promoted_since_the_backup(source: &TestCluster) -> TestCluster {
+    let cluster = TestCluster::start(2);
+    replicate(source, &cluster).ok();
+    opened_since_the_backup(cluster, |it| _ = it.onecopy("volume promote v").ok())
+}
+
+/// The coordinators' backup shows `v` closed. It is then opened, grown and written.
+fn opened_since_the_backup(mut cluster: TestCluster, open: impl Fn(&TestCluster)) -> TestCluster {
+    cluster.allow_error(" error: ");
+    // The backup may not know that its last entry had committed.
+    cluster.onecopy("volume victim-cache v off").ok();
+    cluster.onecopy("volume victim-cache v on").ok();
+    cluster.settle();
+    kill_all(&mut cluster);
+    copy(cluster.data_dir(COORDINATORS[0]), &backup(&cluster));
+    supervise(&mut cluster);
+    open(&cluster);
+    cluster.onecopy("volume resize v --size 8MiB").ok();
+    fill(&cluster.client(0).volume("v").unwrap(), 0..1024, 2, Placement::Uncached);
+    cluster.settle();
+    lose_coordinators(&mut cluster);
+    cluster
+}
+
+/// Gives what the plan said.
+fn restore_without_records(cluster: &mut TestCluster) -> String {
+    (0..2).for_each(|id| fs::remove_file(cluster.data_dir(server(id)).join("map.known")).unwrap());
+    let backup = backup(cluster);
+    restore_despite(cluster, &backup, "kept no map.known")
+}
+
+fn replicate(from: &TestCluster, to: &TestCluster) -> Onecopy {
+    from.onecopy("volume replicate v --to").arg(to.file_path())
+}
+
+#[test]
+fn a_restore_keeps_a_promotion_that_the_servers_knew_of() {
+    let source = filled(TestCluster::start(2));
+    let mut cluster = promoted_since_the_backup(&source);
+    let backup = backup(&cluster);
+    restore_from(&mut cluster, &backup);
+    replicate(&source, &cluster).fails("has been promoted since");
+    replicate(&cluster, &source).ok();
+    source.onecopy("volume promote v").ok();
+    assert_holds(&source.client(0).volume("v").unwrap(), 0..1024, 2);
+}
+
+#[test]
+fn without_their_records_no_round_overwrites_what_may_have_been_promoted() {
+    let source = filled(TestCluster::start(2));
+    let mut cluster = promoted_since_the_backup(&source);
+    restore_without_records(&mut cluster);
+    replicate(&source, &cluster).fails("may have forgotten a promotion");
+    cluster.onecopy("volume promote v --salvage").fails("is open, but");
+    assert_holds(&cluster.client(0).volume("v").unwrap(), 0..1024, 2);
+}
+
+/// The restore has kept the writes of [`opened_since_the_backup`], and its plan has said where.
+fn assert_recovered(cluster: &TestCluster, plan: &str) {
+    let volumes = Control::new(cluster.file()).volumes().unwrap();
+    let name = &volumes.by_id[&VolumeId(1)].name;
+    assert_holds(&cluster.client(0).volume(name).unwrap(), 0..1024, 2);
+    assert!(plan.contains("recovered-1"), "{plan}");
+}
+
+#[test]
+fn nor_does_it_after_a_backup_from_within_the_first_round() {
+    let (source, cluster) = (filled(TestCluster::start(2)), TestCluster::start(2));
+    let (original, control) =
+        (Control::new(source.file()).volume("v"), Control::new(cluster.file()));
+    let Volume { id: volume, blocks, .. } = original.unwrap();
+    let (promotions, taken_at, interval, bases) = Default::default();
+    let pairing =
+        Pairing { cluster: source.file().id, volume, promotions, taken_at, interval, bases };
+    let replica = control.begin_import("v", blocks).unwrap();
+    control.rewrite(&replica, NodeId(1), RewriteEdit::Follow(pairing.into(), None)).unwrap();
+    let mut cluster = opened_since_the_backup(cluster, |it| {
+        replicate(&source, it).ok();
+        it.onecopy("volume promote v").ok();
+    });
+    let plan = restore_without_records(&mut cluster);
+    replicate(&source, &cluster).ok();
+    cluster.onecopy("volume promote v").ok();
+    assert_recovered(&cluster, &plan);
+    expect(&cluster, "v", 1);
+}
+
+#[test]
+fn nor_must_a_rollback_that_may_have_finished_be_run_again() {
+    let cluster = filled(TestCluster::start(2));
+    cluster.onecopy("snapshot create v@a").ok();
+    let (control, client) = (Control::new(cluster.file()), cluster.client(0));
+    let volumes = control.volumes().unwrap();
+    let (record, snapshot) = volumes.snapshot_named("v@a").unwrap();
+    let volume = client.volume("v").unwrap();
+    let attached = Attached::new(cluster.file(), &volume, Access::Exclusive, PATIENCE).unwrap();
+    control.rewrite(record, client.id(), RewriteEdit::RollBack(snapshot.id)).unwrap();
+    drop((attached, volume, client));
+    let mut cluster =
+        opened_since_the_backup(cluster, |it| _ = it.onecopy("snapshot rollback v@a --yes").ok());
+    let plan = restore_without_records(&mut cluster);
+    assert_recovered(&cluster, &plan);
+    cluster.onecopy("snapshot rollback recovered-1@a --yes --salvage").fails("is open, but");
+    expect(&cluster, "recovered-1", 1);
 }

@@ -187,6 +187,17 @@ fn a_process_without_coordinators_is_live_but_not_ready() {
 }
 
 #[test]
+fn a_server_that_has_lost_the_coordinators_gives_that_as_its_reason() {
+    let mut cluster = TestCluster::start(2);
+    let address = &targets(&cluster)[3];
+    eventually("it is ready", || answers(address, "/readyz", 200));
+    [1, 2].into_iter().for_each(|id| cluster.kill(Role::Coordinator(id)));
+    eventually("it names the coordinators", || {
+        get(address, "/readyz").is_ok_and(|(_, why)| why.contains("cannot hear the coordinators"))
+    });
+}
+
+#[test]
 fn bad_and_idle_callers_get_a_refusal_and_keep_nobody_out_for_long() {
     let cluster = TestCluster::start(2);
     let address = &targets(&cluster)[3];

@@ -18,6 +18,12 @@ pub const SUM: &str = "50005000";
 /// With no checkpoint but those that a test asks for, recovery has to make all the rest.
 pub const QUIET: &str = "autovacuum = off\ncheckpoint_timeout = 1d\nshared_buffers = 4MB";
 
+/// With [`QUIET`], the reserve for full disks takes the first four chunks of WAL that are removed.
+pub fn fill_reserve(site: &Site) {
+    let segment = "SELECT pg_current_xact_id(); SELECT pg_switch_wal(); CHECKPOINT;";
+    ok(&mut site.psql(FIRST, "postgres", &segment.repeat(4)));
+}
+
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn databases_tablespaces_and_unlogged_tables_come_back() {
@@ -171,6 +177,7 @@ fn large_slrus_are_stored_once_and_old_wal_gives_its_room_to_new() {
     let postgres = Instance::start(&site, FIRST);
     let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
     sql("CREATE EXTENSION onecopy");
+    fill_reserve(&site);
     let at_first = site.stat("wal_bytes");
     sql(&"SELECT pg_switch_wal(); CHECKPOINT;".repeat(6));
     assert!(site.stat("wal_bytes") < at_first + (50 << 20));

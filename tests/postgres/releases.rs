@@ -1,12 +1,13 @@
 //! Instances that an earlier release has left start whole. `tests/stored/make_postgres.py` made them.
 
-use std::fs;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
 use onecopy_launch::Spec;
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 
-use crate::common::{TestCluster, scratch};
+use crate::common::{TestCluster, eventually, scratch};
 use crate::instance::{FIRST, Instance};
 use crate::site::{Site, ok};
 
@@ -53,6 +54,28 @@ fn assert_starts_whole(site: &Site, end: &str) {
     site.assert_amcheck_is_clean();
 }
 
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn an_instance_that_crashes_under_another_releases_files_ends_and_says_why() {
+    let site = Site::new("4GiB");
+    let mut postgres = site.set_up("");
+    site.sql("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n");
+    let agent = site.path("install/bin/onecopy-postgres-agent");
+    // The new agent gets the arguments that a postmaster of 0.5.0 gives.
+    fs::rename(&agent, agent.with_extension("new")).unwrap();
+    let script = "#!/bin/sh\nexec \"$0.new\" \"$1\" \"$2\" \"$3\" \"$4\"\n";
+    fs::write(&agent, script).unwrap();
+    fs::set_permissions(&agent, Permissions::from_mode(0o755)).unwrap();
+
+    kill_process(postgres.child("checkpointer"), Signal::KILL).unwrap();
+    eventually("PostgreSQL has ended", || postgres.has_ended());
+    assert!(postgres.log().contains("of another release"), "{}", postgres.log());
+
+    fs::rename(agent.with_extension("new"), &agent).unwrap();
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(site.sql("SELECT sum(n) FROM t"), "500500");
+}
+
 macro_rules! ends {
     ($($end:ident)*) => {$(
         mod $end {
@@ -92,6 +115,12 @@ macro_rules! ends {
                 let site = unpack("5f34b55b", END);
                 site.rebuild(FIRST, END);
                 assert_starts_whole(&site, END);
+            }
+
+            #[test]
+            #[ignore = "needs PostgreSQL"]
+            fn an_instance_of_0_6_0_starts_whole() {
+                assert_starts_whole(&unpack("0.6.0", END), END);
             }
         }
     )*};

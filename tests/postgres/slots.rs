@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use crate::common::eventually;
 use crate::instance::{FIRST, Instance};
-use crate::rebuilds::QUIET;
+use crate::rebuilds::{QUIET, fill_reserve};
 use crate::site::{Site, ok};
 
 const SETTINGS: &str = "wal_level = logical\nmin_wal_size = 32MB\nmax_wal_size = 32MB";
@@ -27,6 +27,7 @@ fn a_start_leaves_kept_wal_on_the_volume_until_it_is_read_and_a_drop_frees_it() 
     let site = Site::new("4GiB");
     site.initdb(FIRST, &format!("{QUIET}\n{SETTINGS}"));
     let postgres = Instance::start(&site, FIRST);
+    fill_reserve(&site);
     let switch = "SELECT pg_walfile_name(pg_switch_wal())";
     sql(&site, &format!("CREATE EXTENSION onecopy; CREATE TABLE t (n int); {switch}; CHECKPOINT"));
     sql(&site, &format!("SELECT pg_create_physical_replication_slot('raw', true); {SLOT}"));

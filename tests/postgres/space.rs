@@ -83,10 +83,49 @@ fn start_with_room_for(extents: u32) -> (Site, Instance) {
     (site, postgres)
 }
 
+/// A table with a page for each row, so that it takes little WAL.
+fn sparse_table(name: &str, mebibytes: u32) -> String {
+    format!(
+        "CREATE TABLE {name} (filler text) WITH (fillfactor = 10);
+         INSERT INTO {name} SELECT repeat('x', 500) FROM generate_series(1, 128 * {mebibytes})"
+    )
+}
+
+/// The same where forks start in cells. A table takes the extents, and sequences the last cells.
+fn start_in_cells_with_room_for(extents: u32) -> (Site, Instance) {
+    let site = Site::new("512MiB");
+    site.initdb(FIRST, "autovacuum = off");
+    let postgres = Instance::start(&site, FIRST);
+    let sql = |statements: &str| site.psql(FIRST, "postgres", statements);
+    ok(&mut sql(&format!("CREATE EXTENSION onecopy; {}", sparse_table("room", extents))));
+    // These give `pg_attribute` a second MiB, which it could not get on a full volume.
+    let columns = Vec::from_iter((0..1600).map(|n| format!("c{n} int"))).join(",");
+    (0..3).for_each(|n| _ = ok(&mut sql(&format!("CREATE TABLE wide{n} ({columns})"))));
+    fails(&mut sql(&sparse_table("ballast", 512)), &["the volume is full"]);
+    let before = used(&site);
+    ok(&mut sql("CREATE SEQUENCE in_a_cell"));
+    assert!(used(&site) < before + MIB);
+    let make = Vec::from_iter((0..1024).map(|n| format!("CREATE SEQUENCE s{n}"))).join(";");
+    fails(&mut sql(&make), &["the volume is full"]);
+    ok(&mut sql("DROP TABLE room; CHECKPOINT"));
+    (site, postgres)
+}
+
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_full_volume_fails_the_statement_and_can_be_grown() {
     let (site, _postgres) = start_with_room_for(8);
+    assert_statement_fails_until_grown(&site);
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_full_volume_with_cells_fails_the_statement_and_can_be_grown() {
+    let (site, _postgres) = start_in_cells_with_room_for(8);
+    assert_statement_fails_until_grown(&site);
+}
+
+fn assert_statement_fails_until_grown(site: &Site) {
     let sql = |statements: &str| site.psql(FIRST, "postgres", statements);
     ok(&mut sql(&format!(
         "CREATE TABLESPACE volume LOCATION '{}'; CREATE TABLE t (n int, filler text) TABLESPACE volume",
@@ -100,22 +139,65 @@ fn a_full_volume_fails_the_statement_and_can_be_grown() {
     assert_eq!(ok(&mut sql(moved)), "9000\n9000");
 }
 
-/// Redo needs the dropped table again, whose room the WAL has taken.
 #[test]
 #[ignore = "needs PostgreSQL"]
 fn a_recovery_that_finds_the_volume_full_says_so_and_ends_once_it_is_grown() {
     let (site, postgres) = start_with_room_for(16);
+    let make = format!("CREATE TABLE t (n int, filler text) TABLESPACE volume; {}", fill("t"));
+    assert_recovery_fails_until_grown(&site, postgres, &make, |n| format!("CREATE SEQUENCE p{n}"));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_recovery_that_finds_a_volume_with_cells_full_says_so_and_ends_once_it_is_grown() {
+    let (site, postgres) = start_in_cells_with_room_for(64);
+    // It is larger than the stock of spare cells and the probes, whose room a start gets back.
+    let make = sparse_table("t", 32);
+    assert_recovery_fails_until_grown(&site, postgres, &make, |n| {
+        sparse_table(&format!("p{n}"), 2)
+    });
+}
+
+/// Redo needs the dropped table again, whose room the WAL has taken. A `probe` needs an extent.
+fn assert_recovery_fails_until_grown(
+    site: &Site,
+    postgres: Instance,
+    make: &str,
+    probe: fn(u32) -> String,
+) {
     let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
     sql(&format!("CREATE TABLESPACE volume LOCATION '{}'", site.path("tablespace").display()));
-    let make = format!("CREATE TABLE t (n int, filler text) TABLESPACE volume; {}", fill("t"));
     sql(&format!("{make}; CHECKPOINT; DROP TABLE t; CREATE TABLE kept ()"));
-    let probes = Vec::from_iter((0..40).map(|n| format!("{NEXT_SEGMENT} CREATE SEQUENCE p{n}")));
+    let probes = Vec::from_iter((0..40).map(|n| format!("{NEXT_SEGMENT} {}", probe(n))));
     fails(&mut site.psql(FIRST, "postgres", &probes.join(";")), &["the volume is full"]);
     postgres.end(Signal::QUIT);
     site.assert_refused(FIRST, &["the volume is full", "onecopy volume resize"]);
     site.cluster.onecopy("volume resize pg --size 2GiB").ok();
-    let _postgres = Instance::start(&site, FIRST);
+    let _postgres = Instance::start(site, FIRST);
     assert_eq!(sql("SELECT count(*), to_regclass('t') FROM kept"), "0|");
+}
+
+/// Only small forks may take the cells at the volume's end, and a start makes the dropped one at once.
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn free_cells_at_the_volumes_end_do_not_hide_the_room_before_them() {
+    let (site, postgres) = start_in_cells_with_room_for(1);
+    let sql = |statements: &str| ok(&mut site.psql(FIRST, "postgres", statements));
+    let count: u32 = sql("SELECT count(*) FROM pg_sequences").parse().unwrap();
+    let late = (count - 350..count).filter(|n| n % 16 > 0).map(|n| format!("s{n}"));
+    sql(&format!("DROP SEQUENCE IF EXISTS {}", Vec::from_iter(late).join(",")));
+    let full = used(&site);
+    sql("DROP TABLE ballast; CHECKPOINT");
+    await_used(&site, "DROP TABLE", full / 3);
+    for name in ["a", "b", "c", "t"] {
+        sql(&sparse_table(name, 2));
+    }
+    let before = used(&site);
+    sql("CHECKPOINT; DROP TABLE t");
+    await_used(&site, "DROP TABLE", before - 2 * MIB);
+    postgres.end(Signal::QUIT);
+    let _postgres = Instance::start(&site, FIRST);
+    assert_eq!(sql("SELECT count(*), to_regclass('t') FROM c"), "256|");
 }
 
 #[test]

@@ -38,6 +38,8 @@ fn each_command_opening_and_refusal_names_its_credential() {
     let run = |line| command_for(&cluster, &carol, line);
     run("volume create cards --size 1MiB").ok();
     run("write cards 0").stdin(&pattern(0, 0)).ok();
+    run("volume ram-limit cards 10%").ok();
+    expect_line(&cluster, json!({ "action": "ram-limit", "detail": "10%" }));
     run("snapshot create cards@noon").ok();
     run("volume export cards@noon - --raw").bytes();
     run("snapshot delete cards@noon --yes").ok();

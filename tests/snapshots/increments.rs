@@ -3,7 +3,7 @@
 use std::fs;
 use std::io::Read;
 use std::path::PathBuf;
-use std::process::Child;
+use std::process::{Child, Command};
 
 use onecopy_client::{EngineOptions, EngineVolume, Placement};
 use onecopy_store::damage_block;
@@ -192,4 +192,29 @@ fn a_volume_on_full_disks_is_still_exported() {
     cluster.settle();
     run(&cluster, "import copy full").ok();
     expect(&cluster, "copy", BLOCKS, 0);
+}
+
+#[test]
+fn the_manuals_commands_restore_the_volume() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create ledger --size 2MiB").ok();
+    let ledger = cluster.client(0).volume("ledger").unwrap();
+    // Any filter will do for the compressor.
+    let programs = r#"onecopy() { "$0" "$@"; }; zstd() { cat "${2:--}"; }"#;
+    let examples = include_str!("../../docs/backup.md").split("```sh\n").skip(1);
+    let examples = examples.filter_map(|it| it.split("```").next());
+    let mut restores = 0;
+    // That of raw images is of a disk of 200 GiB.
+    for example in examples.filter(|it| !it.contains("--raw")) {
+        restores += 1;
+        fill(&ledger, BLOCKS, restores, Placement::Uncached);
+        let mut shell = Command::new("bash");
+        shell.arg("-ec").arg(format!("{programs}\n{example}")).arg(cluster.binary());
+        shell.env("ONECOPY_CLUSTER", cluster.file_path()).current_dir(cluster.dir());
+        assert!(shell.status().unwrap().success(), "{example}");
+        let made = example.rsplit("volume import ").next().unwrap().split(' ').next().unwrap();
+        assert!(raw(&cluster, made) == image(BLOCKS, restores), "{example}");
+        cluster.onecopy(&format!("volume delete {made} --yes")).ok();
+    }
+    assert!(restores >= 3);
 }

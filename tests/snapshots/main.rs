@@ -10,6 +10,7 @@ mod commands;
 mod deletions;
 mod increments;
 mod moments;
+mod promotions;
 mod replicas;
 mod rollbacks;
 mod timings;

@@ -10,11 +10,11 @@ use crate::deletions::fill_disks;
 use crate::rollbacks::kill_half_way;
 use crate::{BLOCKS, expect, filled, listed, raw};
 
-fn replicate(from: &TestCluster, to: &TestCluster) -> Onecopy {
+pub fn replicate(from: &TestCluster, to: &TestCluster) -> Onecopy {
     from.onecopy("volume replicate db --to").arg(to.file_path())
 }
 
-fn sent(from: &TestCluster, to: &TestCluster) -> u64 {
+pub fn sent(from: &TestCluster, to: &TestCluster) -> u64 {
     replicate(from, to).json()["sent_blocks"].as_u64().unwrap()
 }
 

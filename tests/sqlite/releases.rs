@@ -90,3 +90,19 @@ fn those_of_0_4_0_do() {
 fn those_of_0_5_0_do() {
     check("5f34b55b", 2);
 }
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn those_of_0_6_0_do() {
+    check("0.6.0", 2);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn so_does_one_whose_last_commit_0_6_0_left_unfinished() {
+    let cluster = load("0.6.0", 3, "unfinished");
+    assert_whole(&mut read_only(&cluster));
+    let mut writer = Shell::open(cluster.file_path());
+    assert_eq!(writer.run("CREATE TABLE later (id);"), "");
+    assert_whole(&mut writer);
+}

@@ -128,7 +128,7 @@ class Cluster:
         for notes in self.dir.glob("credentials/state"):
             notes.rename(self.dir / "host-notes")
         kept = [it.name for it in self.dir.iterdir() if it.is_dir() and it.name != "credentials"]
-        self.archive(name, ["cluster.toml", *sorted(kept)])
+        self.archive(name, ["cluster.toml", *sorted(kept), *(it.name for it in self.dir.glob("*.backup"))])
 
 
 def fill_db(cluster: Cluster) -> None:
@@ -294,6 +294,46 @@ def eventful(end: Callable[[Cluster, str], None]) -> Callable[[Cluster, str], No
     return make
 
 
+def snapshots(cluster: Cluster, name: str) -> None:
+    """Killed with snapshots, clones of clones, a flattened clone and a volume that was rolled back."""
+    cluster.run("volume create db --size 1MiB")
+    for turn, (blocks, snapshot) in enumerate([(range(40), "first"), (range(10, 30), "gone"), (range(20, 50), "last")]):
+        cluster.fill("db", blocks, turn)
+        cluster.run(f"snapshot create db@{snapshot}")
+    cluster.fill("db", range(15), 3)
+    with cluster.volume("db") as volume:
+        assert cluster.library.onecopy_discard(volume, c_uint64(45), c_uint64(50)) == 0
+    cluster.run("snapshot delete db@gone --yes")
+    for parent, clone, blocks, turn in [("db@last", "thin", range(5), 4), ("thin@now", "thinner", range(3, 8), 5)]:
+        cluster.run(f"volume clone {parent} {clone}")
+        cluster.fill(clone, blocks, turn)
+        cluster.run(f"snapshot create {clone}@now")
+    cluster.fill("thinner", range(2), 6)
+    cluster.run("snapshot rollback thinner@now --yes")
+    cluster.run("volume clone db@first flat")
+    cluster.run("volume flatten flat")
+    cluster.fill("flat", range(5), 7)
+    cluster.run("volume export db@first first.backup")
+    cluster.kill(*cluster.processes)
+    cluster.store(f"{name}-snapshots")
+
+
+def increments(cluster: Cluster, name: str) -> None:
+    """The chain ends as the volume of `exports` does."""
+    cluster.run("volume create db --size 512KiB")
+    cluster.fill("db", range(5), 0)
+    cluster.fill("db", range(5, 20), 1)
+    cluster.run("volume export db full")
+    cluster.fill("db", range(5, 10), 0)
+    with cluster.volume("db") as volume:
+        assert cluster.library.onecopy_discard(volume, c_uint64(10), c_uint64(20)) == 0
+    cluster.run("volume export db first --since full")
+    cluster.run("volume resize db --size 1MiB")
+    cluster.fill("db", range(100, 110), 0)
+    cluster.run("volume export db second --since first")
+    cluster.archive(f"{name}-increments", ["full", "first", "second"])
+
+
 def exports(cluster: Cluster, name: str) -> None:
     cluster.run("volume create db --size 1MiB")
     cluster.fill("db", range(10), 0)
@@ -304,11 +344,12 @@ def exports(cluster: Cluster, name: str) -> None:
 
 
 KINDS = {it.__name__: it for it in [stopped, killed, outage, degraded, outrun, deposed, unsealed, exports]}
+KINDS |= {it.__name__: it for it in [snapshots, increments]}
 KINDS |= {f"eventful-{it.__name__}": eventful(it) for it in [stopped, killed]}
 
 
 def main(build: str, name: str, *kinds: str) -> None:
-    for kind in kinds or ["eventful-stopped", "eventful-killed", "exports"]:
+    for kind in kinds or ["eventful-stopped", "eventful-killed", "snapshots", "exports", "increments"]:
         with tempfile.TemporaryDirectory() as directory:
             cluster = Cluster(Path(build).resolve(), Path(directory))
             try:

@@ -74,6 +74,8 @@ pub struct Options {
     #[arg(long)]
     pub exclusive: bool,
     /// Fail a request that has waited this long for storage [default: wait for ever]
+    // Lets a client fail instead of hang. Off, as a file system cannot retry, and takes an error
+    // for damage. Give it for a copy or a script. See journal/nbd-for-disks.md.
     #[arg(long, value_name = "T", value_parser = parse_time)]
     pub timeout: Option<Duration>,
     /// Write every block access to this new file, as a trace for `onecopy plan`

@@ -1,6 +1,7 @@
 /* The agent's start and stop, and the hooks that keep the skeleton on the volume. */
 #include "postgres.h"
 
+#include "access/xact.h"
 #include "access/xlog.h"
 #include "catalog/pg_control.h"
 #include "miscadmin.h"
@@ -49,9 +50,11 @@ try_start(bool is_restart, bool *is_refused)
 	Retention	retention = {
 		.archives = XLogArchiveMode != ARCHIVE_MODE_OFF,
 		.summarizes = summarize_wal,
+		.is_read_only = DefaultXactReadOnly,
 		.least = (uint64) wal_keep_size_mb << 20,
 		.most_for_slots = max_slot_wal_keep_size_mb < 0 ? PG_UINT64_MAX : (uint64) max_slot_wal_keep_size_mb << 20,
 		.most_recycled = (uint64) max_wal_size_mb << 20,
+		.buffers = (uint64) NBuffers * BLCKSZ,
 	};
 
 	/* Relations that skip the WAL would have no size after a crash. */

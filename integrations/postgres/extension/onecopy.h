@@ -17,7 +17,7 @@ typedef struct { uint32 tablespace, database, relation, number; } Fork;
 typedef struct { Fork fork; uint32 block; } PageId;
 typedef struct { const void *start; size_t length; } Bytes;
 typedef struct { uint32 timeline; uint64 start, end; } WalRange;
-typedef struct { bool archives, summarizes; uint64 least, most_for_slots, most_recycled; } Retention;
+typedef struct { bool archives, summarizes, is_read_only; uint64 least, most_for_slots, most_recycled, buffers; } Retention;
 typedef enum { SCOPE_SLOTS, SCOPE_FILES, SCOPE_ALL } Scope;
 /* NULL, or a message that lasts until the next failure. */
 typedef const char *Failure;

@@ -94,6 +94,9 @@ pub struct ClusterFile {
     #[serde(default)]
     pub fence: Fence,
     /// The most bytes a second that a server sends to resync its partners, and the most that it rereads.
+    // A limit leaves room on a link that others share; no gain was measured. Off, as the pacer
+    // already yields to callers, and a shard has one copy for longer. Set it if healing must stay
+    // under a fixed rate. See journal/one-pacer.md.
     #[serde(default = "default_resync_rate", with = "size_text")]
     #[serde(skip_serializing_if = "is_default_resync_rate")]
     pub resync_rate: u64,

@@ -9,6 +9,8 @@ use crate::{ClusterFile, DataDirError};
 
 impl ClusterFile {
     /// Whether the file or `ONECOPY_TRIAL` says so.
+    // The variable lets one process use tmpfs with a file that `init` wrote. Off, as a reboot then
+    // loses saved writes. Set it only in tests. See journal/bugs/704-data-in-memory.md.
     pub fn is_trial(&self) -> bool {
         self.trial || env::var_os("ONECOPY_TRIAL").is_some_and(|it| it == "1")
     }

@@ -6,7 +6,7 @@ use onecopy_auth::{AuthError, Holder, Right};
 use onecopy_cluster::messages::{Call, Purpose};
 use onecopy_map_rules::runs::Run;
 use onecopy_map_rules::{Action, Order, RewriteEdit, SnapshotEdit, VolumeEdit, check_volume_name};
-use onecopy_wire::map::{Change, ClusterMap, Proposal};
+use onecopy_wire::map::{Change, ClusterMap, Proposal, Share};
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 
 use self::Need::{Reader, Servers, Tool, Writer};
@@ -160,7 +160,9 @@ fn of_volume_edit<'a>(volume: &'a str, edit: &VolumeEdit) -> (Need<'a>, Deed) {
         // Timing can then reveal a block's contents.
         VolumeEdit::Compression(true) => (ADMINISTER, Deed::new("compression").with(switch(true))),
         VolumeEdit::Compression(false) => (OPERATE, Deed::new("compression").with(switch(false))),
-        VolumeEdit::RamLimit(it) => (OPERATE, Deed::new("ram-limit").with(format_args!("{it:?}"))),
+        VolumeEdit::RamLimit(it) => {
+            (OPERATE, Deed::new("ram-limit").with(it.unwrap_or(Share::WHOLE)))
+        }
         VolumeEdit::FinishFlatten(_) => (OPERATE, Deed::new("finish-flatten")),
         VolumeEdit::Delete => (OPERATE, Deed::new("delete-volume")),
         VolumeEdit::ForgetClients => (OPERATE, Deed::new("forget-clients")),

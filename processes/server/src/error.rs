@@ -34,7 +34,8 @@ pub enum ServerError {
         "the coordinators' map lacks changes that this server has seen, and its data is left as it \
          is; stop every coordinator, put back their latest data directories, and start them again; \
          if only a backup is left, see `onecopy restore --help`; \
-         if this directory is from a copy of the cluster, use the original's"
+         if this directory is from a copy of the cluster, use the original's; \
+         if all are on their latest, it once ran under a backup, so follow `onecopy status`"
     )]
     MapLost,
     #[error(

@@ -1,5 +1,6 @@
 //! The node processes of a run. Dropping the crew ends those that it started.
 
+use std::collections::BTreeMap;
 use std::io::{BufReader, Read, Write};
 use std::process::{Command, Stdio};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
@@ -13,6 +14,7 @@ use serde::Serialize;
 use crate::NODE_COMMAND;
 use crate::orders::{Home, Order, Reply, Setup, ToNode, Written, receive, send};
 use crate::remote::Line;
+use crate::report::NodePart;
 use crate::tally::Tally;
 
 /// How often the caller of [`Crew::collect`] gets a turn, even if no node speaks.
@@ -58,12 +60,15 @@ impl Crew {
         self.tell_all(&ToNode::Order(order))
     }
 
-    /// Waits until every node is done, and adds their tallies up. Meanwhile `turn` is told the
-    /// accesses made so far, and can end the wait with an error.
-    pub fn collect(&mut self, mut turn: impl FnMut(u64) -> Result<()>) -> Result<Tally> {
+    /// Waits until every node is done, and gives the sum of their tallies and each one's part.
+    /// Meanwhile `turn` is told the accesses made so far, and can end the wait with an error.
+    pub fn collect(
+        &mut self,
+        mut turn: impl FnMut(u64) -> Result<()>,
+    ) -> Result<(Tally, Vec<NodePart>)> {
         let mut accesses = vec![0; self.inputs.len()];
-        let (mut sum, mut busy) = (Tally::default(), accesses.len());
-        while busy > 0 {
+        let (mut sum, mut parts) = (Tally::default(), BTreeMap::new());
+        while parts.len() < accesses.len() {
             turn(accesses.iter().sum())?;
             let first = self.replies.recv_timeout(TURN).ok();
             for (node, reply) in first.into_iter().chain(self.replies.try_iter()) {
@@ -73,14 +78,14 @@ impl Crew {
                     Reply::Done(tally) => {
                         accesses[node] = tally.accesses;
                         sum.add(&tally);
-                        busy -= 1;
+                        parts.insert(node, NodePart::of(&tally));
                     }
                     Reply::Failed(cause) => bail!("node {node} stopped: {cause}"),
                 }
             }
             self.pass_news_on()?;
         }
-        Ok(sum)
+        Ok((sum, parts.into_values().collect()))
     }
 
     fn with_room(nodes: usize) -> Self {

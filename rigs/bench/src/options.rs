@@ -47,6 +47,8 @@ pub struct Options {
     #[arg(value_parser = value_parser!(u32).range(1..=i64::from(MAX_DEPTH)))]
     pub depth: Option<u32>,
     /// Keep --depth only for the --warmup. Then run open loop, each node at this share of its own rate there
+    // Loads hosts of unequal speed alike. Off, as it needs a long warm-up, and fails a host whose
+    // speed changes. Use it across machines. See journal/machines-of-0.6.0.md.
     #[arg(long, value_name = "F", requires_all = ["depth", "warmup"], value_parser = parse_share)]
     #[arg(conflicts_with_all = ["trace", "rate", "access_rate"])]
     pub share: Option<f64>,
@@ -78,6 +80,8 @@ pub struct Options {
     #[arg(long)]
     pub no_audit: bool,
     /// Also report the RAM hits of all shards but those that this server leads at the start
+    // Shows what a fault costs the shards that it did not hit. Off, as it names a server. Give it
+    // before you fail that one. See journal/resync-under-load.md.
     #[arg(long, value_name = "ID")]
     pub apart_from: Option<u32>,
     /// Start no nodes here, but wait on this port for --nodes of them to --join

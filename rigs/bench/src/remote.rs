@@ -4,7 +4,7 @@
 //! the run shows the first coordinator's credential. All that travels is [`crate::orders`].
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::thread;
@@ -50,6 +50,11 @@ impl Line {
     /// Writes to the same connection, while this one reads.
     pub fn writer(&self) -> impl Write + 'static {
         Self { stream: self.stream.clone(), unread: io::Cursor::default() }
+    }
+
+    /// The host at the other end.
+    pub fn host(&self) -> io::Result<IpAddr> {
+        Ok(self.stream.socket().peer_addr()?.ip())
     }
 
     fn accept(socket: TcpStream, credential: &Credential) -> Result<Self> {

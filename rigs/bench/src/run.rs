@@ -1,7 +1,7 @@
 //! A whole run, from making the volume to deleting it.
 
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_cluster::{ClusterFile, Control};
@@ -17,9 +17,10 @@ use crate::orders::{Home, Order, Phase, Setup, VOLUME_PREFIX};
 use crate::pages::Pages;
 use crate::plan::{Capacity, Load, Plan};
 use crate::progress::{Progress, note};
-use crate::report::Settings;
+use crate::remote::Line;
+use crate::report::{PhaseReport, Record, Settings};
 use crate::shared::SharedFile;
-use crate::tally::{Faults, Tally};
+use crate::tally::Tally;
 use crate::trace::Trace;
 use crate::{Options, Report, remote};
 
@@ -55,13 +56,17 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         None => Vec::new(),
     };
     let shared = SharedFile::new(drivers, plan.pages).context("cannot make the ledger")?;
+    let mut record = Record::default();
     let mut crew = match options.listen {
         None => {
             Crew::start(plan.nodes, &Home { cluster: cluster.to_toml(), shared: shared.path() })?
         }
         Some(address) => {
             let turn = || Ok(stop.check()?);
-            Crew::joined(remote::gather(address, &cluster, plan.nodes, turn)?)?
+            let lines = remote::gather(address, &cluster, plan.nodes, turn)?;
+            let hosts = lines.iter().map(Line::host).collect::<Result<_, _>>();
+            record.node_hosts = hosts.context("a node has left again")?;
+            Crew::joined(lines)?
         }
     };
     crew.set_up(|node| Setup {
@@ -77,14 +82,14 @@ pub fn measure(cluster_file: &Path, options: &Options) -> Result<Report> {
         pages: pages.clone(),
         other_shards: other_shards.clone(),
     })?;
-    let mut run = Run { plan: &plan, crew, stop, faults: Faults::default() };
+    let mut run = Run { plan: &plan, crew, stop, record };
 
     run.prepare()?;
     let (meter, tally) = Meter::during(&cluster, usage_meter(&status), || run.measure());
     let tally = tally?;
     let map = (!options.no_audit).then(|| Control::new(&cluster).map()).transpose()?;
     let audit = map.map(|map| onecopy_inspect::audit(&cluster.as_of(&map)));
-    Ok(Report::new(settings, &tally, &meter, &run.faults, audit))
+    Ok(Report::new(settings, &tally, &meter, run.record, audit))
 }
 
 fn load(options: &Options) -> Result<Load> {
@@ -138,18 +143,14 @@ struct Run<'a> {
     plan: &'a Plan,
     crew: Crew,
     stop: Stop,
-    /// Of all phases.
-    faults: Faults,
+    record: Record,
 }
 
 impl Run<'_> {
     fn prepare(&mut self) -> Result<()> {
-        self.collect(|_| {})?;
-        self.crew.order(Order::Fill)?;
-        let mut progress = Progress::new("filling", self.plan.pages.into(), Duration::MAX);
-        self.collect(|accesses| progress.show(accesses))?;
-        drop(progress);
-        if let Some(cause) = self.faults.examples.first() {
+        self.crew.collect(|_| Ok(self.stop.check()?))?;
+        self.carry_out("filling", Order::Fill, (self.plan.pages.into(), Duration::MAX))?;
+        if let Some(cause) = self.record.faults.examples.first() {
             bail!("cannot fill the volume: {cause}");
         }
         for &warmup in &self.plan.warmups {
@@ -165,18 +166,26 @@ impl Run<'_> {
     }
 
     fn phase(&mut self, step: &'static str, phase: Phase, order: Order) -> Result<Tally> {
-        self.crew.order(order)?;
-        let mut progress = Progress::new(step, self.plan.accesses_in(phase), phase.duration);
-        self.collect(|accesses| progress.show(accesses))
+        self.carry_out(step, order, (self.plan.accesses_in(phase), phase.duration))
     }
 
-    fn collect(&mut self, mut turn: impl FnMut(u64)) -> Result<Tally> {
-        let tally = self.crew.collect(|accesses| {
+    /// The order ends after those accesses or that time.
+    fn carry_out(
+        &mut self,
+        name: &'static str,
+        order: Order,
+        (accesses, time): (u64, Duration),
+    ) -> Result<Tally> {
+        let started_at = UNIX_EPOCH.elapsed()?.as_secs_f64();
+        self.crew.order(order)?;
+        let mut progress = Progress::new(name, accesses, time);
+        let (tally, nodes) = self.crew.collect(|accesses| {
             self.stop.check()?;
-            turn(accesses);
+            progress.show(accesses);
             Ok(())
         })?;
-        self.faults.add(&tally.faults);
+        self.record.faults.add(&tally.faults);
+        self.record.phases.push(PhaseReport { name, started_at, nodes });
         Ok(tally)
     }
 }

@@ -69,6 +69,8 @@ pub struct LocalOptions {
     #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<String>,
     /// Load four servers through NBD and the library at once, with no pause. The kinds come in the order given
+    // Reaches the gateway, snapshots and upgrades. Off, as it keeps no log of copies. Give it after
+    // a change to those. See journal/one-rig-for-faults.md.
     #[arg(long, value_name = "HOW_MUCH", conflicts_with_all = ["hold", "servers", "nodes", "size", "cache", "threads", "rate"])]
     pub mixed: Option<Mix>,
     /// The program that the cluster and its tools start as [default: this one]
@@ -140,6 +142,8 @@ pub struct MixedOptions {
     #[arg(long, value_name = "T", default_value = "60s", value_parser = parse_time)]
     pub duration: Duration,
     /// Excuse every wait and error, as when all machines lose their power
+    // Lets a record through a power cut pass. Off, as it would hide a slow failover. Give it only
+    // if you stop the whole cluster. See journal/one-rig-for-faults.md.
     #[arg(long)]
     pub outages: bool,
 }

@@ -87,6 +87,10 @@ pub struct Config {
     pub gathering: Gathering,
     /// Each message costs a coordinator time, and the others wait for it.
     pub busy_coordinators: bool,
+    /// Servers space their reports to the leader as if the cluster had so many more of them.
+    pub unseen_servers: usize,
+    /// Reports to the leader wait out a cut, as on a connection that survives it, and are not lost.
+    pub holds_reports: bool,
     /// The chance that a proposal or its answer is lost, or that it or an update is seconds late.
     pub map_mishaps: f64,
     /// The chance that the bytes of a shipped eviction differ from those granted.
@@ -149,6 +153,8 @@ impl Default for Config {
             witness_flushes: 1,
             gathering: Gathering::default(),
             busy_coordinators: false,
+            unseen_servers: 0,
+            holds_reports: false,
             map_mishaps: 0.0,
             dirty_evictions: 0.0,
             spare_time: 0.0,
@@ -245,6 +251,8 @@ impl Config {
             sync_delay: dice.any_scale(us(20)..=ms(10)),
             map_delay: dice.any_scale(us(200)..=ms(10)),
             busy_coordinators: false,
+            unseen_servers: 0,
+            holds_reports: false,
             map_mishaps: 0.0,
             dirty_evictions: dice.pick(&[0.0, 0.0, 0.1]),
             spare_time: 0.0,

@@ -492,8 +492,12 @@ impl Sim {
     /// Whether a disk has every write to a shard that a caller has seen.
     fn has_all_seen(&self, image: &Image, shard: ShardId) -> bool {
         let history = &self.world.history;
-        let mut blocks = history.blocks().filter(|&addr| self.map().locate(addr).shard == shard);
-        blocks.all(|addr| {
+        let blocks = history.blocks().filter(|&addr| self.map().locate(addr).shard == shard);
+        // The map no longer says in which shards a deleted clone's blocks were.
+        let is_unplaced = |id| {
+            self.operators.pictures.lineages.contains_key(&id) && self.map().volumes.is_deleted(id)
+        };
+        blocks.filter(|addr| !is_unplaced(addr.volume())).all(|addr| {
             image.shard(shard).cell(addr).version.max(onecopy_wire::Version::INHERITED)
                 >= history.latest(addr)
         })

@@ -22,9 +22,12 @@ enum Command {
         #[arg(long)]
         from: Option<u64>,
         /// Gives every seed snapshots.
+        // Searches them faster. Off, as a search should try plain volumes most. Give it after a
+        // change to them. See journal/snapshots.md.
         #[arg(long, conflicts_with = "from")]
         snapshots: bool,
         /// Gives every seed snapshots and thin clones.
+        // The same for clones. See journal/thin-clones.md.
         #[arg(long, conflicts_with_all = ["from", "snapshots"])]
         clones: bool,
     },
@@ -33,6 +36,8 @@ enum Command {
         /// Which.
         seed: u64,
         /// Gives every server one lane, as the seeds that failed before there were more had.
+        // Off, as it hides faults between lanes. Give it to rule them out. See
+        // journal/server-lanes.md.
         #[arg(long)]
         one_lane: bool,
     },

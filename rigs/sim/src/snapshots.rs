@@ -299,7 +299,8 @@ impl Sim {
         self.call(node, BlockAddr::new(volume, block), Op::ReadAt(id))
     }
 
-    pub(crate) fn tell_volumes(&mut self, node: usize) {
+    /// The node hears the list of volumes, as when it opens one.
+    pub fn tell_volumes(&mut self, node: usize) {
         let update =
             MapUpdate { volumes: Some(self.map().volumes.clone()), ..MapUpdate::default() };
         self.nodes[node].drive_all(&mut self.world, |it, io| it.on_map(io, update.clone()));

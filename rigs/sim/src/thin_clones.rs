@@ -115,7 +115,12 @@ impl Sim {
                 && self.lost_blocks().is_empty()
                 && !self.map().shards.iter().any(|it| it.may_have_old_copy());
             if is_sound {
-                let is_flat = self.flatten(clone)?;
+                let mut is_flat = self.flatten(clone)?;
+                // An earlier verdict may put a mirror out again, and the parent stays until it is back.
+                if !is_flat && self.map().shards.iter().any(|it| it.in_sync().count() < 2) {
+                    self.await_health()?;
+                    is_flat = self.flatten(clone)?;
+                }
                 ensure(is_flat, Promise::Progress, || format!("v{clone} cannot be flattened"))?;
             } else {
                 self.delete_clone_and_snapshots(clone, |sim, id| {

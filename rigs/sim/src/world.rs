@@ -3,10 +3,12 @@
 use std::fmt;
 use std::time::Duration;
 
+use onecopy_map_rules::link::ReportPace;
 use onecopy_protocol::copies::CopyEvent;
 use onecopy_protocol::sharding::Sharding;
 use onecopy_server_rules::Lies;
 use onecopy_wire::Time;
+use onecopy_wire::health::Report;
 use onecopy_wire::history::Epoch;
 
 use crate::check::Verdict;
@@ -33,6 +35,10 @@ pub struct Machine {
     pub garbling: f64,
     /// Those of its server's failure detectors.
     pub lies: Lies,
+    /// That of its server's reports to the leader.
+    pub reports: ReportPace,
+    /// Those that wait for a cut to end.
+    pub held_reports: Vec<Report>,
     /// Messages sent, over all its lives.
     pub sent: u64,
     /// That of the latest map that its process has had.
@@ -123,7 +129,7 @@ impl World {
         let epoch = self.coordinators.epoch();
         let machine = self.machine_mut(host);
         (machine.powered, machine.running, machine.clock) = (true, true, clock);
-        machine.epoch = epoch;
+        (machine.epoch, machine.reports) = (epoch, ReportPace::default());
         machine.life += 1;
         self.ledger.started(host, clock);
         self.retransmit();

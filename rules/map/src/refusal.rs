@@ -65,7 +65,9 @@ pub enum Refusal {
     #[error("the upgrade cannot be finalized yet: {}", describe(.0))]
     HeldBack(Vec<Holdout>),
     /// Since version 7.
-    #[error("snapshots need cluster version 7; see `onecopy upgrade status`, and then finalize")]
+    #[error(
+        "snapshots need cluster version 7; see `onecopy status`, and then finalize the upgrade"
+    )]
     SnapshotsNeedUpgrade,
     /// Since version 7.
     #[error("snapshot '{0}' already exists; choose another name, or delete it first")]

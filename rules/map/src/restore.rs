@@ -133,7 +133,7 @@ pub struct Findings {
     pub uninformed: Vec<ServerId>,
     /// Servers that missed a start of the coordinators, and whose blocks later disks replace.
     pub superseded: Vec<ServerId>,
-    /// The names given to volumes that neither the backup nor a survey can name.
+    /// The names given to volumes that neither the backup nor a survey can name, or vouch for.
     pub recovered: Vec<String>,
     /// Volumes that hold blocks past their last known size.
     pub grown: Vec<String>,

@@ -18,13 +18,13 @@ pub enum Guard {
     ReleaseNeverShed,
     /// 4: a writer hides its own frame first.
     WriterHidesFrame,
-    /// 60: a frame ends, and none is made, under a write whose caller has gone or run out of time.
+    /// 73: a frame ends, and none is made, under a write whose caller has gone or run out of time.
     OrphanHidesFrame,
-    /// 60: a write keeps no frame if its caller can go unnoticed.
+    /// 73: a write keeps no frame if its caller can go unnoticed.
     TiedWriterHidesFrame,
-    /// 60: nor on a connection to a server that would free the grant.
+    /// 73: nor on a connection to a server that would free the grant.
     KeptFrameNeedsVersion,
-    /// 60: a retry gets no grant while a later write is under way, as its node may have forgotten that.
+    /// 73: a retry gets no grant while a later write is under way, as its node may have forgotten that.
     RetryIsNotRegranted,
     /// 4: a check, which may cross a grant on its way, leaves that grant standing.
     CheckFreesNoGrant,
@@ -48,15 +48,15 @@ pub enum Guard {
     MirrorReportsSealApart,
     /// 7: a commit waits for the seals, though its note did not.
     CommitAfterEverySeal,
-    /// 18: a note waits until every in-sync disk has flushed.
+    /// 20: a note waits until every in-sync disk has flushed.
     NoteAfterEveryFlush,
-    /// 18: and until a lone disk has given the write back.
+    /// 20: and until a lone disk has given the write back.
     NoteAfterReadBack,
-    /// 18: before version 7 it waits for the seals.
+    /// 20: before version 7 it waits for the seals.
     EarlyNoteAwaitsVersion,
-    /// 18: a start keeps a last commit that looks torn, if the floor covers one of its writes.
+    /// 20: a start keeps a last commit that looks torn, if the floor covers one of its writes.
     StartKeepsWitnessedCommit,
-    /// 18: and drops any other.
+    /// 20: and drops any other.
     StartDropsUnwitnessedCommit,
     /// 8: a retry is looked up in the receipts.
     RetryAppliesOnce,
@@ -76,7 +76,7 @@ pub enum Guard {
     PrimaryTellsFloor,
     /// 9: shipped bytes are checked against the checksum of their grant.
     ShippedBytesChecked,
-    /// 75: a block that was compressed in RAM is checked against its writer's checksum.
+    /// 80: a block that was compressed in RAM is checked against its writer's checksum.
     ExpandedBytesChecked,
     /// 10: a node's lease runs out.
     NodeLeaseExpires,
@@ -96,7 +96,7 @@ pub enum Guard {
     GiverReadsItsLog,
     /// 11: it gives none to a server of another history or epoch.
     GiverOfOwnEpoch,
-    /// 35: promises make a majority only if their givers take each other for coordinators.
+    /// 57: promises make a majority only if their givers take each other for coordinators.
     GiversKnowEachOther,
     /// 12: a new primary waits out the old term's leases.
     Fence,
@@ -136,13 +136,13 @@ pub enum Guard {
     ProbesCarryBlocks,
     /// 14: a partner that answers too late for a lease has failed.
     LatePartnerFails,
-    /// 115: a link whose answers are late, though both its lanes are at ease, is judged.
+    /// 18: a link whose answers are late, though both its lanes are at ease, is judged.
     DelayedLinkIsJudged,
-    /// 116: a process that falls silent for every observer at once is out sooner.
+    /// 19: a process that falls silent for every observer at once is out sooner.
     PlainSilenceIsEnough,
-    /// 116: but not while it answers the leader's own probe.
+    /// 19: but not while it answers the leader's own probe.
     AnsweredProbeAcquits,
-    /// 116: nor if one of its links has lately been late.
+    /// 19: nor if one of its links has lately been late.
     OnlySuddenSilenceIsPlain,
     /// A link that has a standing queue at a low rate is reported.
     NarrowLinkFails,
@@ -152,13 +152,13 @@ pub enum Guard {
     UnreachedServerIsOut,
     /// 14: a node that cannot reach a primary hears from its successor.
     PartnerTellsWhoLeads,
-    /// 63: a node's plain writes pass its waiting update in one batch of losers at most.
+    /// 72: a node's plain writes pass its waiting update in one batch of losers at most.
     WritesPassUpdateOnce,
-    /// 78: a node that is cut from a server finds another way to it.
+    /// 83: a node that is cut from a server finds another way to it.
     CutNodeIsRelayed,
-    /// 78: while many servers are late, it has one search under way, and one dial that no call waits for.
+    /// 83: while many servers are late, it has one search under way, and one dial that no call waits for.
     CrowdTakesTurns,
-    /// 79: the end of a relayed connection counts as its node's silence.
+    /// 84: the end of a relayed connection counts as its node's silence.
     RelayedCloseIsSilence,
     /// 15: a deposed primary voids what it has in RAM.
     DeposedEmptiesRam,
@@ -176,388 +176,388 @@ pub enum Guard {
     ResyncUndoesExtras,
     /// 17: a hand-over ends every session first.
     HandOverEndsSessions,
-    /// 18: after a restart of both, the disk that is further ahead leads.
+    /// 20: after a restart of both, the disk that is further ahead leads.
     FurthestDiskLeads,
-    /// 18: a disk that is behind the floor or a node's memory does not lead.
+    /// 20: a disk that is behind the floor or a node's memory does not lead.
     BehindDiskRefuses,
-    /// 18: nor does one whose history has skipped a version that a node has seen.
+    /// 20: nor does one whose history has skipped a version that a node has seen.
     SkippedVersionRefuses,
-    /// 18: a term that begins from disks alone skips more versions, so its gap outlasts those of failovers.
+    /// 20: a term that begins from disks alone skips more versions, so its gap outlasts those of failovers.
     RestartSkipsMore,
-    /// 18: a primary commits only what its witness knows to be on its disks.
+    /// 20: a primary commits only what its witness knows to be on its disks.
     CommitIsWitnessed,
-    /// 18: a coordinator takes no note of a term that its map or its log may have ended.
+    /// 20: a coordinator takes no note of a term that its map or its log may have ended.
     EndedTermIsRefused,
-    /// 18: it takes a position only from the primary that its map names, in that term.
+    /// 20: it takes a position only from the primary that its map names, in that term.
     GiverKnowsPrimary,
-    /// 18: it answers only once it has flushed that position.
+    /// 20: it answers only once it has flushed that position.
     AnswerFollowsFlush,
-    /// 18: a witness is a majority of the coordinators.
+    /// 20: a witness is a majority of the coordinators.
     WitnessIsMajority,
-    /// 18: all of them have answered the same note.
+    /// 20: all of them have answered the same note.
     MajorityOfOneNote,
-    /// 18: and within a lease of its sending.
+    /// 20: and within a lease of its sending.
     WitnessWithinLease,
-    /// 18: the highest of their answers is the one that counts.
+    /// 20: the highest of their answers is the one that counts.
     HighestAnswerCounts,
-    /// 18: a new primary takes a majority's answer as its floor, before it lends, marks or undoes.
+    /// 20: a new primary takes a majority's answer as its floor, before it lends, marks or undoes.
     NewPrimaryAsksMajority,
-    /// 18: a restarted server asks a majority before it proposes to lead.
+    /// 20: a restarted server asks a majority before it proposes to lead.
     CandidateAsksMajority,
-    /// 18: a position from before an accepted loss counts for nothing.
+    /// 20: a position from before an accepted loss counts for nothing.
     LossVoidsPositions,
-    /// 18: before version 7, a primary that cannot reach the witness tells it by way of its partner.
+    /// 20: before version 7, a primary that cannot reach the witness tells it by way of its partner.
     PartnerRelaysNote,
-    /// 18: a coordinator flushes a position that only a request for a lease has brought.
+    /// 20: a coordinator flushes a position that only a request for a lease has brought.
     LostNoteIsFlushed,
-    /// 18: a primary that keeps raising the floor does not keep its mirror from taking over.
+    /// 20: a primary that keeps raising the floor does not keep its mirror from taking over.
     TakeoverOutrunsFloor,
-    /// 19: a restarted coordinator catches up before it votes or acknowledges.
+    /// 21: a restarted coordinator catches up before it votes or acknowledges.
     CoordinatorRecovers,
-    /// 19: a leader commits an entry before it hands its image to one that recovers.
+    /// 21: a leader commits an entry before it hands its image to one that recovers.
     ImageFollowsCommit,
-    /// 19: one that starts from the most advanced log takes the highest vote of all.
+    /// 21: one that starts from the most advanced log takes the highest vote of all.
     RecoveryKeepsHighestVote,
-    /// 19: it compares the logs only once the same processes have answered twice.
+    /// 21: it compares the logs only once the same processes have answered twice.
     RecoveryAsksTwice,
-    /// 19: the image that one leaves as it stops serves only its very next process.
+    /// 21: the image that one leaves as it stops serves only its very next process.
     ShutdownImageServesOnce,
-    /// 19: a coordinator votes on its own disk only by the watermarks of its killed process.
+    /// 21: a coordinator votes on its own disk only by the watermarks of its killed process.
     OnlyWatermarksVouch,
-    /// 19: that disk must have every vote, entry and position that they show.
+    /// 21: that disk must have every vote, entry and position that they show.
     DiskCoversWatermarks,
-    /// 19: they show the entries that it applied before its own disk had them.
+    /// 21: they show the entries that it applied before its own disk had them.
     WatermarksHaveApplied,
-    /// 19: half of the voters must have seen no other process in its place since.
+    /// 21: half of the voters must have seen no other process in its place since.
     ResumerFollowsDirectly,
-    /// 19: none of those may be a process that the killed one refused.
+    /// 21: none of those may be a process that the killed one refused.
     ResumerKeepsItsFellows,
-    /// 34: a set does not start on disks from before a change that one of its hosts remembers.
+    /// 56: a set does not start on disks from before a change that one of its hosts remembers.
     EndedSetStaysEnded,
-    /// 19: a set of coordinators applies nothing after the entry that names the next.
+    /// 21: a set of coordinators applies nothing after the entry that names the next.
     LastEntryEndsSet,
-    /// 19: a coordinator answers only its own set's requests.
+    /// 21: a coordinator answers only its own set's requests.
     RequestsNameSet,
-    /// 19: a leader's decision is void if more than floors have changed since it read the map.
+    /// 21: a leader's decision is void if more than floors have changed since it read the map.
     DecisionNamesRevision,
-    /// 19: it is also void if it replaces a shard's entry whose floor has risen since.
+    /// 21: it is also void if it replaces a shard's entry whose floor has risen since.
     DecisionNamesFloors,
-    /// 19: a restarted coordinator takes over the positions of a voting majority, or of all the others.
+    /// 21: a restarted coordinator takes over the positions of a voting majority, or of all the others.
     RecoveryMergesPositions,
-    /// 19: it flushes them before it votes or takes a note.
+    /// 21: it flushes them before it votes or takes a note.
     RecoveryFlushesPositions,
-    /// 19: the image that one leaves as it stops has its positions.
+    /// 21: the image that one leaves as it stops has its positions.
     ShutdownImageHasPositions,
-    /// 19: a coordinator that holds the entry which closes its set takes no note.
+    /// 21: a coordinator that holds the entry which closes its set takes no note.
     ClosedSetTakesNoNote,
-    /// 19: the positions of a majority go into the map before the next set takes that over.
+    /// 21: the positions of a majority go into the map before the next set takes that over.
     NextSetInheritsPositions,
-    /// 19: each of that majority knows that the set is closed.
+    /// 21: each of that majority knows that the set is closed.
     ClosedVotersAreRead,
-    /// 19: the leader copies its positions into the map every second.
+    /// 21: the leader copies its positions into the map every second.
     LeaderCopiesPositions,
-    /// 19: it reads the others' too, as a server's notes may not reach it.
+    /// 21: it reads the others' too, as a server's notes may not reach it.
     LeaderReadsOthersPositions,
-    /// 19: it copies a shard's just before it judges a new primary.
+    /// 21: it copies a shard's just before it judges a new primary.
     LeaderJudgesByPositions,
-    /// 19: a command that judges a disk goes by the positions of a majority.
+    /// 21: a command that judges a disk goes by the positions of a majority.
     CommandAsksMajority,
-    /// 33: a coordinator drops the positions of another history.
+    /// 55: a coordinator drops the positions of another history.
     PositionsOfOwnHistory,
-    /// 34: a coordinator's host keeps its positions, for when its directory is empty.
+    /// 56: a coordinator's host keeps its positions, for when its directory is empty.
     HostRemembersPositions,
-    /// 34: a directory that has lost only its positions counts as empty.
+    /// 56: a directory that has lost only its positions counts as empty.
     LostPositionsCountAsEmpty,
-    /// 33: a coordinator takes no image, and no peer, that rules out what it has committed.
+    /// 55: a coordinator takes no image, and no peer, that rules out what it has committed.
     HistoriesStayApart,
-    /// 34: coordinators found no cluster while any of them can tell that there was one.
+    /// 56: coordinators found no cluster while any of them can tell that there was one.
     FoundsOnce,
-    /// 34: a majority of empty directories takes no map that is older than their hosts remember.
+    /// 56: a majority of empty directories takes no map that is older than their hosts remember.
     EmptyMajorityWaits,
-    /// 35: a coordinator answers only the process that it finds at the sender's address.
+    /// 57: a coordinator answers only the process that it finds at the sender's address.
     PeersAreVetted,
-    /// 35: a restarted one votes only once a majority has found it at that address.
+    /// 57: a restarted one votes only once a majority has found it at that address.
     MajorityVetsSuccessor,
-    /// 35: two voters that descend from no run in common refuse each other.
+    /// 57: two voters that descend from no run in common refuse each other.
     VotersShareLineage,
-    /// 35: a new set starts without a member only if no process but those that it was handed to has shown up.
+    /// 57: a new set starts without a member only if no process but those that it was handed to has shown up.
     FoundersStartAlone,
-    /// 36: a caller believes a leader only in an epoch that a majority of the addresses has shown.
+    /// 58: a caller believes a leader only in an epoch that a majority of the addresses has shown.
     LeaderOfShownEpoch,
-    /// 36: a caller believes a coordinator only if a majority has not listed it as revoked.
+    /// 58: a caller believes a coordinator only if a majority has not listed it as revoked.
     MajorityVouchesForCoordinator,
-    /// 36: a server admits only callers of its own epoch.
+    /// 58: a server admits only callers of its own epoch.
     CallerOfOwnEpoch,
-    /// 36: a primary acknowledges no write in an epoch that its disk does not show.
+    /// 58: a primary acknowledges no write in an epoch that its disk does not show.
     NoteFollowsStoredEpoch,
-    /// 36: a server with no mark takes its volumes for older than any that the epoch has made.
+    /// 58: a server with no mark takes its volumes for older than any that the epoch has made.
     UnmarkedServerPredatesEpoch,
     /// A server takes no map whose version is below that of its directory.
     MapKeepsVersion,
     /// A restored map has the highest version that the backup or a survey shows.
     RestoreKeepsVersion,
-    /// 37: a mirror takes no map that lacks what its primary had seen.
+    /// 59: a mirror takes no map that lacks what its primary had seen.
     MirrorTakesMark,
-    /// 38: a server whose files have gone acknowledges no write, and stays for its last copies.
+    /// 60: a server whose files have gone acknowledges no write, and stays for its last copies.
     FilelessServerEvacuates,
-    /// 38: it leaves the lead to a partner that has restarted with every acknowledged write.
+    /// 60: it leaves the lead to a partner that has restarted with every acknowledged write.
     FilelessServerDefers,
-    /// 19: an older map is ignored.
+    /// 21: an older map is ignored.
     MapNeverGoesBack,
-    /// 20: a server whose disk hangs or is slow leaves service.
+    /// 22: a server whose disk hangs or is slow leaves service.
     HungDiskFails,
-    /// 20: no verdict leaves a worse disk alone in place of a better one.
+    /// 22: no verdict leaves a worse disk alone in place of a better one.
     WorseDiskAccusesNobody,
-    /// 20: a disk that fails its reads orders no write unless a mirror takes it too.
+    /// 22: a disk that fails its reads orders no write unless a mirror takes it too.
     FailingDiskNeedsMirror,
-    /// 20: a write that no mirror takes commits only once the disk has given it back.
+    /// 22: a write that no mirror takes commits only once the disk has given it back.
     LoneWriteIsReadBack,
-    /// 20: so do the writes that are under way when a primary drops its mirror.
+    /// 22: so do the writes that are under way when a primary drops its mirror.
     WritesUnderWayAreReadBack,
-    /// 20: a suspect disk reads every block back before that counts as flushed.
+    /// 22: a suspect disk reads every block back before that counts as flushed.
     SuspectDiskReadsBack,
-    /// 20: only good reads of the kind that failed end a disk's failing.
+    /// 22: only good reads of the kind that failed end a disk's failing.
     ReadsClearOwnKind,
-    /// 30: only one process of a server may propose, and a second one exits.
+    /// 52: only one process of a server may propose, and a second one exits.
     OneRunProposes,
-    /// 30: a server keeps the link with a partner that speaks, whoever else dials in its name.
+    /// 52: a server keeps the link with a partner that speaks, whoever else dials in its name.
     LivePartnerStays,
-    /// 30: a primary that has ordered less than its term is known to have committed stops serving.
+    /// 52: a primary that has ordered less than its term is known to have committed stops serving.
     SetBackPrimaryRefuses,
-    /// 31: a node that answers keeps its connection and its sessions, whoever else dials in its name.
+    /// 53: a node that answers keeps its connection and its sessions, whoever else dials in its name.
     LiveNodeStays,
-    /// 31: another lane of a connected node is let in only if the node owns to the dial.
+    /// 53: another lane of a connected node is let in only if the node owns to the dial.
     NodeVouchesForLanes,
     /// 10: a hello ends only the sessions of the node's lane that says it.
     HelloEndsOwnLaneOnly,
-    /// 32: a term's versions start past all that the map knows earlier terms to have reached.
+    /// 54: a term's versions start past all that the map knows earlier terms to have reached.
     TermStartsPastEarlier,
-    /// 32: they also start past the primary's disk, which may have moved on since its proposal.
+    /// 54: they also start past the primary's disk, which may have moved on since its proposal.
     TermStartsPastDisk,
-    /// 25: while either of two followers may be the mirror, a primary needs the leases of both.
+    /// 36: while either of two followers may be the mirror, a primary needs the leases of both.
     LeaseFromEveryFollower,
-    /// 25: a commit waits for the newcomer's disk as well as the mirror's.
+    /// 36: a commit waits for the newcomer's disk as well as the mirror's.
     CommitAfterNewcomer,
-    /// 26: a server stops freeing a shard that is given back to it.
+    /// 37: a server stops freeing a shard that is given back to it.
     ReturningShardSpared,
-    /// 47: a server that has left a shard frees nothing while its entry lists former holders.
+    /// 44: a server that has left a shard frees nothing while its entry lists former holders.
     FormerHolderKeepsBlocks,
-    /// 47: the holders read all their blocks before they let the former ones go.
+    /// 44: the holders read all their blocks before they let the former ones go.
     HoldersReadFirst,
-    /// 47: no former holder frees a shard while a holder has an unconfirmed block of it.
+    /// 44: no former holder frees a shard while a holder has an unconfirmed block of it.
     UnconfirmedFreesNoCopy,
-    /// 49: a block from the store's format 1 is confirmed only if both copies are equal.
+    /// 46: a block from the store's format 1 is confirmed only if both copies are equal.
     UnconfirmedIsCompared,
-    /// 49: nor is it served or copied while no second copy agrees.
+    /// 46: nor is it served or copied while no second copy agrees.
     LoneCrcIsBarred,
-    /// 49: a copy that is alone is on the list of damaged blocks, and is asked about until it is not.
+    /// 46: a copy that is alone is on the list of damaged blocks, and is asked about until it is not.
     LoneCrcIsAskedAgain,
-    /// 49: it passes for a write that was never mirrored only on the word of its mirror of that time.
+    /// 46: it passes for a write that was never mirrored only on the word of its mirror of that time.
     OnlyPartnerVouches,
-    /// 51: a disk on which several blocks have turned out damaged is read in full.
+    /// 48: a disk on which several blocks have turned out damaged is read in full.
     DamagedDiskIsReread,
-    /// 51: so is one that may be a copy of a running server's.
+    /// 48: so is one that may be a copy of a running server's.
     OldDiskIsReread,
     /// A pass leaves out only what it has itself read, before an orderly stop.
     NewPassReadsAll,
-    /// 51: a suspect disk's shards move to servers that have room.
+    /// 48: a suspect disk's shards move to servers that have room.
     SuspectDiskIsDrained,
-    /// 51: no former holder frees a shard while a holder's disk is suspect or being reread.
+    /// 48: no former holder frees a shard while a holder's disk is suspect or being reread.
     SuspectDiskFreesNoCopy,
-    /// 51: a write that a power cut tore does not count against its disk.
+    /// 48: a write that a power cut tore does not count against its disk.
     TornWriteIsNoWear,
-    /// 45: a repair never overwrites a later write.
+    /// 42: a repair never overwrites a later write.
     MendYieldsToWrite,
-    /// 45: a repair is flushed and read back before it replaces a block's bytes.
+    /// 42: a repair is flushed and read back before it replaces a block's bytes.
     RepairIsReadBack,
-    /// 45: a resync's copy of a version that the newcomer has kept is stored as a repair, and one that
+    /// 42: a resync's copy of a version that the newcomer has kept is stored as a repair, and one that
     /// the primary cannot read leaves the newcomer's alone.
     ResyncSparesOwnCopy,
-    /// 45: a block leaves flash only once its copy has been read back from the disk behind.
+    /// 42: a block leaves flash only once its copy has been read back from the disk behind.
     DemotionIsReadBack,
-    /// 44: a damaged block is asked for until it is repaired.
+    /// 41: a damaged block is asked for until it is repaired.
     DamagedIsAskedAgain,
-    /// 48: an unacknowledged write that a crash tore is undone before its disk leads.
+    /// 45: an unacknowledged write that a crash tore is undone before its disk leads.
     TornWriteUndone,
-    /// 48: a disk reads the writes that only it has before it leads.
+    /// 45: a disk reads the writes that only it has before it leads.
     UnmirroredIsRead,
-    /// 48: it reads those before a gap in their versions too, such as a deleted volume leaves.
+    /// 45: it reads those before a gap in their versions too, such as a deleted volume leaves.
     UndoPassesGaps,
-    /// 48: a server that takes over alone reads back the writes that it had not seen commit.
+    /// 45: a server that takes over alone reads back the writes that it had not seen commit.
     InheritedIsReadBack,
-    /// 48: a torn write stays if the mirror that lacks it has been set back.
+    /// 45: a torn write stays if the mirror that lacks it has been set back.
     UndoSparesAcknowledged,
-    /// 48: a mirror that has only left out a spoiled commit has not been set back.
+    /// 45: a mirror that has only left out a spoiled commit has not been set back.
     LeftOutCommitCounts,
-    /// 21: a primary refuses every node but the attached one.
+    /// 32: a primary refuses every node but the attached one.
     AttachedRefusesOthers,
-    /// 21: a new primary answers nothing until it knows the newest attachment.
+    /// 32: a new primary answers nothing until it knows the newest attachment.
     PrimaryKnowsAttachments,
-    /// 22: an attachment starts only when no shard has anything left of other nodes.
+    /// 33: an attachment starts only when no shard has anything left of other nodes.
     AttachmentClearsShards,
-    /// 22: it then waits out the lease of the attachment before it.
+    /// 33: it then waits out the lease of the attachment before it.
     AttachmentWaitsALease,
-    /// 22: a node's attachment starts only when it has in each of its lanes.
+    /// 33: a node's attachment starts only when it has in each of its lanes.
     AttachmentAwaitsEveryLane,
-    /// 23: an attachment's lease runs out.
+    /// 34: an attachment's lease runs out.
     AttachmentLeaseExpires,
-    /// 23: only a primary under its own lease renews it.
+    /// 34: only a primary under its own lease renews it.
     RenewerIsLeased,
-    /// 24: an attached node waits until the block can be granted.
+    /// 35: an attached node waits until the block can be granted.
     AttachedNeverBorrows,
-    /// 24: flash never fills RAM for an attached volume.
+    /// 35: flash never fills RAM for an attached volume.
     AttachedNeverReloaded,
-    /// 52: a server tells a node of a deleted volume before it extends a lease.
+    /// 49: a server tells a node of a deleted volume before it extends a lease.
     DeletionPrecedesLease,
-    /// 36: a primary serves an import's volume to no node that may know it to be finished.
+    /// 58: a primary serves an import's volume to no node that may know it to be finished.
     ImportEndsAtServer,
-    /// 40: a write is challenged if another connection has written its block since.
+    /// 28: a write is challenged if another connection has written its block since.
     ChallengeAfterWrite,
-    /// 40: that includes a discard that changed nothing.
+    /// 28: that includes a discard that changed nothing.
     DiscardIsRival,
-    /// 40: it is challenged if the writes since then are no longer remembered.
+    /// 28: it is challenged if the writes since then are no longer remembered.
     ChallengeWhenForgotten,
-    /// 40: it is challenged if another node has connected since.
+    /// 28: it is challenged if another node has connected since.
     ChallengeAfterConnect,
-    /// 40: it is challenged if another connection has settled the shard since.
+    /// 28: it is challenged if another connection has settled the shard since.
     ChallengeAfterSettle,
-    /// 40: it is challenged if the term has opened since.
+    /// 28: it is challenged if the term has opened since.
     ChallengeAfterFence,
-    /// 41: an answer counts only for the write that it names.
+    /// 29: an answer counts only for the write that it names.
     AnswerNamesChallenge,
-    /// 41: a node vouches for a write only while its caller waits.
+    /// 29: a node vouches for a write only while its caller waits.
     AnswerOnlyForWaitingCaller,
-    /// 41: a node sends a write only while its caller waits.
+    /// 29: a node sends a write only while its caller waits.
     SendOnlyForWaitingCaller,
-    /// 42: a block's later writes wait behind one that is held.
+    /// 30: a block's later writes wait behind one that is held.
     HeldWriteKeepsPlace,
-    /// 63: a write that has waited in a block's line is challenged.
+    /// 72: a write that has waited in a block's line is challenged.
     ChallengeAfterLine,
-    /// 42: a held write is dropped with its connection.
+    /// 30: a held write is dropped with its connection.
     HeldWriteEndsWithLink,
-    /// 43: a settle waits for the writes that arrived before it.
+    /// 31: a settle waits for the writes that arrived before it.
     SettleAwaitsWrites,
-    /// 43: a read waits for the block's writes that arrived before its connection did.
+    /// 31: a read waits for the block's writes that arrived before its connection did.
     NewConnectionAwaitsWrites,
-    /// 43: a new primary lends nothing while its mirror may hold a write that it lacks.
+    /// 31: a new primary lends nothing while its mirror may hold a write that it lacks.
     MirrorAheadStopsLoans,
-    /// 53: after an accepted loss, the heir takes the blocks that its partner has newer.
+    /// 50: after an accepted loss, the heir takes the blocks that its partner has newer.
     HeirMergesPartner,
-    /// 53: a whole disk that reaches the floor leads with no merge.
+    /// 50: a whole disk that reaches the floor leads with no merge.
     WholeDiskLeads,
-    /// 53: a merge makes a block lost if a later term may have dropped its newest version.
+    /// 50: a merge makes a block lost if a later term may have dropped its newest version.
     MergeDoubtsUncommitted,
-    /// 44: only an attached engine, or a discard that names its version, discards a lost block.
+    /// 41: only an attached engine, or a discard that names its version, discards a lost block.
     DiscardLeavesLost,
-    /// 54: a version that an uncommitted write has replaced still repairs other copies.
+    /// 51: a version that an uncommitted write has replaced still repairs other copies.
     ReplacedIsSupplied,
-    /// 54: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
+    /// 51: a newcomer keeps what its writes of earlier terms replaced until its resync has ended.
     NewcomerKeepsReplaced,
-    /// 54: a disk does not fill a missing version from its own kept copy, which that would free.
+    /// 51: a disk does not fill a missing version from its own kept copy, which that would free.
     MissingFilledFromElsewhere,
-    /// 55: a server lets in only callers who go by its own table of lanes.
+    /// 62: a server lets in only callers who go by its own table of lanes.
     CallerKnowsLanes,
-    /// 56: a disk that hangs for one lane takes every lane out of service.
+    /// 63: a disk that hangs for one lane takes every lane out of service.
     LanesShareDiskHealth,
-    /// 57: while the coordinators' links have a queue, a server has one note of each kind under way.
+    /// 64: while the coordinators' links have a queue, a server has one note of each kind under way.
     QueueHoldsNotes,
-    /// 103: a server whose notes go unanswered also uses its next way.
+    /// 26: a server whose notes go unanswered also uses its next way.
     SilentWayIsPassed,
-    /// 103: after its own way, those are its partners.
+    /// 26: after its own way, those are its partners.
     PartnerGathers,
-    /// 58: a lane refuses a process of a partner while any lane hears another.
+    /// 65: a lane refuses a process of a partner while any lane hears another.
     LanesKeepOnePartner,
-    /// 59: every lane rereads its blocks once the disk has shown damage to any of them.
+    /// 66: every lane rereads its blocks once the disk has shown damage to any of them.
     LanesRereadTogether,
-    /// 61: a write is ordered only after the one that it names.
+    /// 70: a write is ordered only after the one that it names.
     WriteAwaitsPredecessor,
-    /// 61: a read takes a write's bytes only if it was called before that was first sent.
+    /// 70: a read takes a write's bytes only if it was called before that was first sent.
     RiderPrecedesFirstSend,
-    /// 62: a read passes its node's updates only while their callers wait.
+    /// 71: a read passes its node's updates only while their callers wait.
     GlancePassesOnlyAwaited,
-    /// 61: a write that is given up stays until its riders know whether it was ordered.
+    /// 70: a write that is given up stays until its riders know whether it was ordered.
     RidersKeepTheirWrite,
-    /// 61: it is sent again only with a condition that cannot hold.
+    /// 70: it is sent again only with a condition that cannot hold.
     GivenUpWriteOnlyAsks,
-    /// 61: a grant that crosses a later write of its block is given back.
+    /// 70: a grant that crosses a later write of its block is given back.
     CrossedGrantIsReleased,
-    /// 62: an update's write is ordered only directly after what it read.
+    /// 71: an update's write is ordered only directly after what it read.
     UpdateFollowsWhatItRead,
-    /// 62: its receipt leaves out that condition, which a retry may state in another way.
+    /// 71: its receipt leaves out that condition, which a retry may state in another way.
     UpdateReceiptHasNoCondition,
-    /// 62: an update that may have been ordered is not tried anew until the primary has said no.
+    /// 71: an update that may have been ordered is not tried anew until the primary has said no.
     UpdateAsksBeforeNewTry,
-    /// 62: an update that writes nothing ends only once the primary confirms what it read.
+    /// 71: an update that writes nothing ends only once the primary confirms what it read.
     DeclinedUpdateIsConfirmed,
-    /// 70: a hint frees no grant.
+    /// 76: a hint frees no grant.
     HintFreesNoGrant,
-    /// 71: a fetched block is read only under its session's lease.
+    /// 77: a fetched block is read only under its session's lease.
     FetchedNeedsLease,
-    /// 71: a recall takes it.
+    /// 77: a recall takes it.
     RecallDropsFetched,
-    /// 71: it goes before its node's next request for the block.
+    /// 77: it goes before its node's next request for the block.
     RequestDropsFetched,
-    /// 71: it goes with its session.
+    /// 77: it goes with its session.
     SessionEndsFetched,
-    /// 72: a staged block gives way to any other copy.
+    /// 78: a staged block gives way to any other copy.
     StagedGivesWay,
-    /// 72: a write ends it.
+    /// 78: a write ends it.
     CommitEndsStaged,
-    /// 72: it goes with its term.
+    /// 78: it goes with its term.
     TermEndsStaged,
-    /// 72: a node has no block staged that it may hold.
+    /// 78: a node has no block staged that it may hold.
     HintSkipsOwnBuffers,
     /// A block that an attached node has cleared for warming stays out of RAM once it is asked for.
     RequestEndsClearance,
-    /// 90: a new primary answers nothing until it knows every snapshot of its entry's time.
+    /// 85: a new primary answers nothing until it knows every snapshot of its entry's time.
     PrimaryKnowsSnapshots,
-    /// 91: a primary orders no write of a volume between its hold and its cut.
+    /// 86: a primary orders no write of a volume between its hold and its cut.
     CutHoldsWrites,
-    /// 91: it orders a marker only while that very hold lasts.
+    /// 86: it orders a marker only while that very hold lasts.
     CutNeedsHold,
-    /// 91: a snapshot is named only once every marker has committed.
+    /// 86: a snapshot is named only once every marker has committed.
     NameAwaitsCuts,
-    /// 92: a block's first write after a cut follows a keep.
+    /// 87: a block's first write after a cut follows a keep.
     KeepBeforeWrite,
-    /// 92: an unwritten block is kept too.
+    /// 87: an unwritten block is kept too.
     KeepOfUnwritten,
-    /// 92: a keep has the bytes of the block's last ordered write, committed or not.
+    /// 87: a keep has the bytes of the block's last ordered write, committed or not.
     KeepTakesLastOrdered,
-    /// 92: a block is kept as lost only once every holder has refused it, or been given up.
+    /// 87: a block is kept as lost only once every holder has refused it, or been given up.
     KeepAwaitsHolders,
-    /// 46: a resync sends an uncommitted write whose bytes are lost as missing, not as a discard.
+    /// 43: a resync sends an uncommitted write whose bytes are lost as missing, not as a discard.
     LostWriteIsCopiedAsMissing,
-    /// 93: a torn keep is undone only with every later write of its block.
+    /// 88: a torn keep is undone only with every later write of its block.
     UndoFollowsKeep,
-    /// 94: a deleted snapshot hands over the blocks that an older one reads through it.
+    /// 89: a deleted snapshot hands over the blocks that an older one reads through it.
     FoldHandsOver,
-    /// 94: it hands over none that the older one finds before it.
+    /// 89: it hands over none that the older one finds before it.
     FoldSkipsShadowed,
-    /// 95: a loss makes every snapshot doubtful.
+    /// 90: a loss makes every snapshot doubtful.
     LossDoubtsSnapshots,
-    /// 130: a list of changes has the discarded blocks too.
+    /// 91: a list of changes has the discarded blocks too.
     ChangesShowDiscards,
-    /// 132: only its tool attaches a closed volume.
+    /// 93: only its tool attaches a closed volume.
     ClosureBarsUsers,
-    /// 134: a replica's source must have been promoted later than a volume that it overwrites.
+    /// 95: a replica's source must have been promoted later than a volume that it overwrites.
     OnlyLatestPromotedOverwrites,
-    /// 135: a clone's block lies in the shard of its root's block.
+    /// 96: a clone's block lies in the shard of its root's block.
     CloneLiesWithRoot,
-    /// 136: a clone inherits its parent's bytes, and not those that the parent's volume has since.
+    /// 97: a clone inherits its parent's bytes, and not those that the parent's volume has since.
     CloneReadsAtCut,
-    /// 136: a node that has seen an inherited block has seen no write.
+    /// 97: a node that has seen an inherited block has seen no write.
     InheritedShowsNoLoss,
-    /// 137: a clone's snapshot keeps an inherited block's bytes.
+    /// 98: a clone's snapshot keeps an inherited block's bytes.
     KeepOfInherited,
-    /// 138: no snapshot is deleted while a clone reads through it.
+    /// 99: no snapshot is deleted while a clone reads through it.
     CloneKeepsParent,
-    /// 139: a flatten passes a block only once its copy, or the clone's own write, has committed.
+    /// 100: a flatten passes a block only once its copy, or the clone's own write, has committed.
     FlattenAwaitsCommit,
-    /// 80: other lanes cease to lend a hot block before its copy leaves RAM.
+    /// 74: other lanes cease to lend a hot block before its copy leaves RAM.
     HotBlockGoesWithCopy,
-    /// 80: they lend it only under its primary's lease.
+    /// 74: they lend it only under its primary's lease.
     HotBlockNeedsLease,
-    /// 81: no ticket for it outlasts the connection that it was given on.
+    /// 75: no ticket for it outlasts the connection that it was given on.
     TicketEndsWithConnection,
 }
 

@@ -2,7 +2,8 @@
 //!
 //! glibc may copy anything over 2 KiB by `rep movsb`. On a Zen 3 that takes 25 times as long when the
 //! target lies a few bytes further into its page than the source, as a block in a frame may.
-//! So that family gets shorter pieces. See journal/copies-and-the-cipher.md.
+//! So there that family gets shorter pieces, though they are slower for cold bytes.
+//! See journal/copies-and-the-cipher.md.
 
 use std::io;
 use std::sync::atomic::AtomicUsize;
@@ -10,9 +11,18 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// The longest copy that glibc always makes with vectors.
 const VECTOR_PIECE: usize = 2048;
+/// A target that is less far into its page than this, past the source, may be slow to copy to.
+const NEAR: usize = 64;
+const PAGE: usize = 4096;
 
-/// The most bytes to copy at once on this processor.
-fn piece() -> usize {
+/// The most bytes to copy at once between these places.
+#[inline]
+fn piece(to: *const u8, from: &[u8]) -> usize {
+    let is_near = to.addr().wrapping_sub(from.as_ptr().addr()) % PAGE < NEAR;
+    if is_near { piece_when_near() } else { usize::MAX }
+}
+
+fn piece_when_near() -> usize {
     // Not a `LazyLock`, which a fork could leave locked.
     static PIECE: AtomicUsize = AtomicUsize::new(0);
     let mut piece = PIECE.load(Relaxed);
@@ -39,7 +49,7 @@ fn has_slow_string_moves() -> bool {
 /// As `to.copy_from_slice(from)`.
 #[inline]
 pub fn fill(to: &mut [u8], from: &[u8]) {
-    fill_by(piece(), to, from);
+    fill_by(piece(to.as_ptr(), from), to, from);
 }
 
 /// As `to.extend_from_slice(from)`.
@@ -47,7 +57,10 @@ pub fn fill(to: &mut [u8], from: &[u8]) {
 pub fn append(to: &mut Vec<u8>, from: &[u8]) {
     match from.len() {
         ..=VECTOR_PIECE => to.extend_from_slice(from),
-        _ => append_by(piece(), to, from),
+        _ => {
+            to.reserve(from.len());
+            append_by(piece(to.as_ptr_range().end, from), to, from);
+        }
     }
 }
 
@@ -76,7 +89,6 @@ fn fill_by(piece: usize, to: &mut [u8], from: &[u8]) {
 }
 
 fn append_by(piece: usize, to: &mut Vec<u8>, from: &[u8]) {
-    to.reserve(from.len());
     from.chunks(piece).for_each(|it| to.extend_from_slice(it));
 }
 

@@ -1,6 +1,6 @@
 """A lone disk spoils a write, and another volume's writes wait behind it. That volume is deleted, and the server restarts.
 
-Must hold (protocol, rule 48): the block reads right afterwards, and so does the retry, which is acknowledged."""
+Must hold (protocol, rule 45): the block reads right afterwards, and so does the retry, which is acknowledged."""
 
 from disks import *
 

@@ -1,6 +1,6 @@
 """A disk fails every read of a block, though its bookkeeping reads, and `status` says `disk-failing`. Its partner is then stopped for a while.
 
-Must hold (docs/health.md; protocol, rule 20): the failing disk acknowledges no write alone, so all blocks read once the partner is back.
+Must hold (docs/health.md; protocol, rule 22): the failing disk acknowledges no write alone, so all blocks read once the partner is back.
 The control does not stop the partner.
 """
 

@@ -3,7 +3,7 @@
 That partner is `stopped` beforehand, or `dies` before it has stored the writes under way, of which it leads about half.
 Then the disk is `mended`, or the partner `returns`, or the lone server is `killed` and restarted before either.
 
-Must hold (protocol, rule 20): the server runs on, and serves the other blocks and those whose writes it acknowledges.
+Must hold (protocol, rule 22): the server runs on, and serves the other blocks and those whose writes it acknowledges.
 Afterwards every block reads right, and writes go on."""
 
 from disks import *

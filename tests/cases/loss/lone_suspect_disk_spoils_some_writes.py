@@ -1,6 +1,6 @@
 """A disk spoils one in three of the blocks that it is given, and is suspect. Its partner is stopped for a while.
 
-Must hold (protocol, rule 20): it goes on taking writes, and every one that it acknowledges can be read.
+Must hold (protocol, rule 22): it goes on taking writes, and every one that it acknowledges can be read.
 """
 
 from disks import *

@@ -1,7 +1,7 @@
 """A disk spoils every block that it is given, and `status` says `disk-failing`. Its old blocks read well.
 The spoiled blocks are discarded, and its server is restarted. Later its partner is stopped for a while.
 
-Must hold (docs/health.md; protocol, rule 20): the disk acknowledges no write alone, so all blocks read once the partner is back.
+Must hold (docs/health.md; protocol, rule 22): the disk acknowledges no write alone, so all blocks read once the partner is back.
 The control does not restart the server.
 """
 

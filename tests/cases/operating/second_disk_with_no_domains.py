@@ -6,7 +6,7 @@ Must hold: the command is refused, or no shard has both copies on one host. With
 
 from loaded import *
 
-HOSTS = ["10.77.0.1", "10.77.0.2", "10.77.0.3"]
+HOSTS = ["10.99.0.1", "10.99.0.2", "10.99.0.3"]
 for host in HOSTS:
     subprocess.run(["ip", "addr", "add", host + "/32", "dev", "lo"], check=True)
 typed = [f"{host}:{7400 + 10 * k}" for k, host in enumerate(HOSTS)]

@@ -155,7 +155,7 @@ fn look(watch: &Watch, file: &ClusterFile) -> Status {
             if told.revoked != file.revoked {
                 census = Census::take_by(watch, &told, ANSWER_TIMEOUT);
             }
-            return Status::of(&told, catch_up(&told, census, &[]), coordinators, None);
+            return Status::of(&told, catch_up(&told, census, &[]), coordinators, None, &[]);
         };
         if (&current.servers, &current.revoked) != (&file.servers, &file.revoked) {
             census = Census::take_by(watch, &current, ANSWER_TIMEOUT);
@@ -163,10 +163,10 @@ fn look(watch: &Watch, file: &ClusterFile) -> Status {
         let entries = map.as_ref().map_or(&[][..], |map| &map.shards);
         let upgrade =
             map.as_ref().and_then(|map| Upgrade::survey(&control, map, &coordinators, &census));
-        Status {
-            upgrade,
-            ..Status::of(&current, catch_up(&current, census, entries), coordinators, map)
-        }
+        let awaits_any = coordinators.iter().any(|it| it.leader && !it.awaited.0.is_empty());
+        let ahead = awaits_any.then(|| control.servers_ahead().ok()).flatten().unwrap_or_default();
+        let census = catch_up(&current, census, entries);
+        Status { upgrade, ..Status::of(&current, census, coordinators, map, &ahead) }
     })
 }
 
@@ -191,6 +191,7 @@ impl Status {
         census: Census,
         coordinators: Vec<CoordinatorStatus>,
         map: Option<ClusterMap>,
+        ahead: &[ServerId],
     ) -> Self {
         let (shards, damage) = (Shards::of(&census), Damage::of(&census));
         let is_whole = shards.unprotected.is_empty()
@@ -235,7 +236,7 @@ impl Status {
             database_nodes: census.nodes.len(),
             volumes: map.as_ref().map(|map| map.volumes.by_id.values().cloned().collect()),
         };
-        status.warnings = warnings(&status, &census);
+        status.warnings = warnings(&status, &census, ahead);
         let closed = map.iter().flat_map(|it| rewrites::warnings(&it.volumes, SystemTime::now()));
         status.warnings.extend(closed);
         status

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use onecopy_cluster::CoordinatorState;
+use onecopy_wire::ServerId;
 use serde::Serialize;
 
 use crate::census::Census;
@@ -25,7 +26,7 @@ pub struct Warning {
 type Trouble<State> = (State, &'static str, &'static str, &'static str);
 
 const MAP_REMEDY: &str = "erase nothing; mount the right disks on every host, and restart the \
-    processes that ran on others";
+    processes that ran on others; any warning `server-awaited` says more";
 
 const SERVER_TROUBLES: &[Trouble<ServerState>] = &[
     (
@@ -114,15 +115,16 @@ const OUT_OF_THE_MAJORITY: Trouble<CoordinatorState> = (
     "stop no other coordinator; check its log, its credential and the network",
 );
 
-/// Every warning, the worst first.
-pub(crate) fn warnings(status: &Status, census: &Census) -> Vec<Warning> {
+/// Every warning, the worst first. The servers that are `ahead` have seen a map that the coordinators lack.
+pub(crate) fn warnings(status: &Status, census: &Census, ahead: &[ServerId]) -> Vec<Warning> {
     let servers = status.servers.iter().map(|it| (it.id.0, it.state, it.problem.as_deref()));
     let coordinators =
         status.coordinators.iter().map(|it| (it.id, it.state, it.problem.as_deref()));
     let coordinators = Vec::from_iter(coordinators);
     let mut all = Vec::from_iter(no_leader(status));
     all.extend(not_serving(status));
-    all.extend(awaited(status));
+    all.extend(branched(ahead));
+    all.extend(awaited(status, ahead));
     all.extend(damage::lost_warning(status));
     all.extend(unprotected(status));
     all.extend(sickness::warnings(status));
@@ -163,18 +165,41 @@ fn not_serving(Status { shards, .. }: &Status) -> Option<Warning> {
     })
 }
 
-fn awaited(status: &Status) -> Option<Warning> {
-    let leader = status.coordinators.iter().find(|it| it.leader)?;
-    let id = match leader.awaited.0[..] {
+/// How a command names each of these servers.
+fn argument(servers: &[ServerId]) -> String {
+    match servers {
         [only] => only.to_string(),
         _ => "K".into(),
-    };
+    }
+}
+
+/// Each side has an epoch that the other lacks, so only the operator knows which is the backup.
+fn branched(ahead: &[ServerId]) -> Option<Warning> {
+    Some(Warning {
+        code: "server-awaited",
+        cause: format!(
+            "{}: has seen a map that the coordinators lack, as they are on a backup, or it once ran \
+             under one, so every shard waits for it, or for `onecopy declare-lost {} \
+             --accept-data-loss`",
+            name_some("server", ahead)?,
+            argument(ahead)
+        ),
+        remedy: "put the coordinators and that server on their own latest directories; only if they \
+                 all are, stop the server, run that command, and start it on an empty directory, \
+                 keeping the old one until the cluster is healthy",
+    })
+}
+
+fn awaited(status: &Status, ahead: &[ServerId]) -> Option<Warning> {
+    let leader = status.coordinators.iter().find(|it| it.leader)?;
+    let unheard = Vec::from_iter(leader.awaited.0.iter().copied().filter(|it| !ahead.contains(it)));
+    let id = argument(&unheard);
     Some(Warning {
         code: "server-awaited",
         cause: format!(
             "{}: may have newer blocks than the coordinators know of, if those restarted from a \
              backup, so its shards wait for it, or for `onecopy declare-lost {id}`",
-            name_some("server", &leader.awaited.0)?
+            name_some("server", &unheard)?
         ),
         remedy: "start it on its own disk; run that command only if the disk is gone, and the \
                  coordinators are on their latest disks",
@@ -322,7 +347,7 @@ fn shrinking(status: &Status) -> Option<Warning> {
         code: "shrink-unfinished",
         cause: format!("{names}: blocks past the end are not all discarded on every disk"),
         remedy: "if no `onecopy volume resize` is running, run it again with the same size, once \
-                 every shard has its mirror and none is moving",
+                 every shard has its mirror and none is moving; it says what else holds it up",
     })
 }
 

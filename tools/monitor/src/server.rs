@@ -93,6 +93,7 @@ fn health(status: &ServerStatus) -> Health {
         ServerState::Up if status.shards.iter().all(|it| it.duty != Duty::Starting) => {
             return Health::Ready;
         }
+        ServerState::Up if status.misses_coordinators => "it cannot hear the coordinators",
         ServerState::Up => "it is taking shards over or handing them back",
         ServerState::LaneHung => return Health::Stuck,
         ServerState::Resyncing => "it is being resynced",

@@ -19,9 +19,13 @@ pub enum Access {
     // journal/exclusive-attachment.md.
     TakeOver,
     /// As `Exclusive`, but this node is known to have ended, so its silence is not waited for.
+    // Saves up to 3 s. Off, as a node that still runs is superseded. Use it if you saw that node
+    // end. See journal/bugs/1055-a-rebuild-waits-for-a-frozen-server.md.
     After(NodeId),
     /// As `Exclusive`, but `open` returns a lease sooner, while the earlier engine may still trust its
     /// buffers. It is for a tool that writes no block which an engine keeps.
+    // Saves one lease, 1.25 s. Off, as the earlier engine would not see a block that is written
+    // meanwhile. See journal/bugs/1055-a-rebuild-waits-for-a-frozen-server.md.
     Inspect,
     /// Any node. The engine asks [`super::EngineVolume::holds`] before each use of a buffer.
     // Lets other nodes use the volume too; not measured. Off, as an engine that trusts its buffers

@@ -28,7 +28,7 @@ use crossbeam_channel::{Receiver, Sender};
 use onecopy_client::{ClusterFile, EngineVolume, Error, Lease};
 use onecopy_cluster::{ControlError, FileError};
 use onecopy_inspect::ListError;
-use onecopy_postgres_channel::{Channel, REFUSED, Reply, Request, SLOTS};
+use onecopy_postgres_channel::{Channel, REFUSED, RELEASE, Reply, Request, SLOTS};
 use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_signal};
 use signal_hook::consts::SIGQUIT;
 
@@ -57,7 +57,14 @@ enum Command {
     /// Move a stopped instance, or a base backup, onto an empty volume
     Move(Place),
     #[command(hide = true)]
-    Serve { cluster: String, volume: String, postmaster: u32 },
+    Serve {
+        cluster: String,
+        volume: String,
+        postmaster: u32,
+        /// That of the postmaster's extension. 0.5.0 and earlier name none.
+        #[arg(long)]
+        release: Option<String>,
+    },
 }
 
 #[derive(Args)]
@@ -77,15 +84,22 @@ struct Place {
 #[derive(Args)]
 struct CopyArgs {
     /// Make the copy an instance with a new identity, as a clone is by default
+    // Keeps the original's standbys and backup tools from taking the copy for it. Off for an
+    // import, as a new identity cannot be undone. Give it for a staging copy. See
+    // journal/postgresql-copies.md.
     #[arg(long, group = "role")]
     separate: bool,
     /// Make the copy a standby of the instance that this connection string leads to
+    // Gives a standby with no base backup. Off, as it needs a primary that has kept the WAL. Give
+    // it for a host that only reads. See journal/postgresql-copies.md.
     #[arg(long, group = "role", value_name = "CONNINFO")]
     standby_of: Option<String>,
     /// The standby's replication slot on that instance
     #[arg(long, requires = "standby_of", value_name = "NAME")]
     slot: Option<String>,
     /// Let the copy take the original's place, with its archive and its slots
+    // Keeps the archive and the slots going. Off while the original may run, as both would archive
+    // under the same names. Give it once that is gone. See journal/postgresql-copies.md.
     #[arg(long, group = "role")]
     as_original: bool,
 }
@@ -102,7 +116,15 @@ impl CopyArgs {
 
 fn main() -> Result<()> {
     let (place, copy) = match Command::parse() {
-        Command::Serve { cluster, volume, postmaster } => {
+        // A postmaster keeps its extension through a crash, but starts whichever agent is installed.
+        Command::Serve { release, .. } if release.as_deref() != Some(RELEASE) => {
+            eprintln!(
+                "onecopy: the agent is of {RELEASE}, and the running PostgreSQL of another release; \
+                 if its files were replaced, start it again"
+            );
+            process::exit(REFUSED)
+        }
+        Command::Serve { cluster, volume, postmaster, .. } => {
             return serve(&cluster, &volume, postmaster);
         }
         Command::Rebuild { place, copy } => (place, Some(copy)),

@@ -89,12 +89,16 @@ pub struct Retention {
     pub archives: bool,
     /// Whether `summarize_wal` is.
     pub summarizes: bool,
+    /// Whether `default_transaction_read_only` is.
+    pub is_read_only: bool,
     /// `wal_keep_size`.
     pub least: u64,
     /// `max_slot_wal_keep_size`, or all ones.
     pub most_for_slots: u64,
     /// `max_wal_size`.
     pub most_recycled: u64,
+    /// `shared_buffers`.
+    pub buffers: u64,
 }
 
 /// How much of a data directory is stored. It is as in the extension.

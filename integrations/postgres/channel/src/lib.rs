@@ -28,3 +28,6 @@ pub use wal::{Seal, Wal, Watermark};
 
 /// The agent exits with this if its start failed for a cause that does not pass by itself.
 pub const REFUSED: i32 = 3;
+
+/// Both ends must be of this release, as the channel's layout and its letters change with each.
+pub const RELEASE: &str = env!("CARGO_PKG_VERSION");

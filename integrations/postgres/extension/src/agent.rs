@@ -8,7 +8,7 @@ use std::process::{Child, Command};
 use std::time::Duration;
 use std::{io, thread};
 
-use onecopy_postgres_channel::{Channel, Fork, Posted, REFUSED, Reply, Request, Slot};
+use onecopy_postgres_channel::{Channel, Fork, Posted, REFUSED, RELEASE, Reply, Request, Slot};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::process::{
     Pid, PidfdFlags, Signal, WaitId, WaitIdOptions, pidfd_open, pidfd_send_signal, waitid,
@@ -50,6 +50,7 @@ impl Agent {
         let child = unsafe { command.pre_exec(ignore_postgres_signals) }
             .args([OsStr::new("serve"), cluster, volume])
             .arg(std::process::id().to_string())
+            .args(["--release", RELEASE])
             .stdin(memory)
             .stdout(doorbell)
             // It must outlast a Ctrl-C, for the shutdown checkpoint.

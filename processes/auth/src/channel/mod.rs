@@ -119,7 +119,7 @@ impl Channel {
     }
 
     /// Takes bytes from the socket, puts those of messages at the start of `room`, and counts them.
-    /// `room` must be [`MAX_RECORD`] longer than `wire`, for a record that began earlier.
+    /// `room` must also hold a record that began earlier, so [`MAX_RECORD`] more than `wire` is enough.
     ///
     /// A failure is final. Afterwards, failed or not, [`Self::seal`] may have something to send.
     pub fn open_into(&mut self, wire: &[u8], room: &mut [u8]) -> Result<usize, AuthError> {
@@ -130,7 +130,7 @@ impl Channel {
 
     /// As [`Self::open_into`], appending to `clear`.
     pub fn open(&mut self, wire: &[u8], clear: &mut Vec<u8>) -> Result<(), AuthError> {
-        let mut room = vec![0; wire.len() + MAX_RECORD];
+        let mut room = vec![0; self.splitter.kept() + wire.len()];
         let count = self.open_into(wire, &mut room)?;
         clear.extend_from_slice(&room[..count]);
         Ok(())

@@ -19,6 +19,11 @@ pub struct Splitter {
 }
 
 impl Splitter {
+    /// How many bytes it has of a record that is not whole yet.
+    pub fn kept(&self) -> usize {
+        self.begun.len()
+    }
+
     /// Takes the next record off `wire`. If that ends first, it keeps what there is.
     pub fn next<'a>(&mut self, wire: &mut &'a [u8]) -> Option<Cow<'a, [u8]>> {
         if self.begun.is_empty()

@@ -1,18 +1,31 @@
 //! Works a report out from the nodes' tally and the servers' counters.
 
+use std::net::IpAddr;
+
 use onecopy_inspect::Audit;
 use onecopy_wire::inspect::Counters;
 
-use super::{HitShares, Latencies, Latency, MissShares, ReadsAhead, Report, Settings, WriteStages};
+use super::{
+    HitShares, Latencies, Latency, MissShares, PhaseReport, ReadsAhead, Report, Settings,
+    WriteStages,
+};
 use crate::meter::Meter;
 use crate::tally::{Faults, Tally, Waits};
+
+/// What a run keeps from all its phases.
+#[derive(Default)]
+pub(crate) struct Record {
+    pub faults: Faults,
+    pub phases: Vec<PhaseReport>,
+    pub node_hosts: Vec<IpAddr>,
+}
 
 impl Report {
     pub(crate) fn new(
         settings: Settings,
         tally: &Tally,
         meter: &Meter,
-        faults: &Faults,
+        Record { faults, phases, node_hosts }: Record,
         audit: Option<Audit>,
     ) -> Self {
         let seconds = tally.elapsed.as_secs_f64();
@@ -48,7 +61,7 @@ impl Report {
             evictions_per_s: per_second(meter.count(|it| it.evictions)),
             wrong_answers: faults.wrong_answers,
             errors: faults.errors,
-            examples: faults.examples.clone(),
+            examples: faults.examples,
             latency_us,
             write_stages_us: write_stages(meter, write),
             lateness_us: settings.depth.is_none().then(|| tally.lateness.summary()),
@@ -89,6 +102,8 @@ impl Report {
             node_work_us_per_read: us_per_read(tally.work.as_secs_f64()),
             background_us_per_read: meter.usage().map(|it| us_per_read(it.background())),
             coordinator_us_per_read: meter.usage().map(|it| us_per_read(it.coordinators)),
+            phases,
+            node_hosts,
             audit,
             settings,
         }
@@ -102,7 +117,7 @@ fn write_stages(meter: &Meter, whole: Latency) -> WriteStages {
     WriteStages { disks, witness, transit: (whole.mean - disks - witness).max(0.0) }
 }
 
-fn latencies(tally: &Tally) -> Latencies {
+pub(super) fn latencies(tally: &Tally) -> Latencies {
     let misses = Waits::sum_of([&tally.ram_hit, &tally.peer, &tally.flash, &tally.read_ahead]);
     Latencies {
         local_hit: tally.local_hit.summary(),

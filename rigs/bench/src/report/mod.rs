@@ -1,13 +1,18 @@
 //! What a run measured. The field names are those of `bench --json`.
 
 mod build;
+mod phases;
 mod settings;
 mod table;
+
+use std::net::IpAddr;
 
 use anyhow::{Result, bail, ensure};
 use onecopy_inspect::Audit;
 use serde::Serialize;
 
+pub(crate) use self::build::Record;
+pub use self::phases::{NodePart, PhaseReport};
 pub use self::settings::Settings;
 
 /// The result of a run.
@@ -86,6 +91,10 @@ pub struct Report {
     pub background_us_per_read: Option<f64>,
     /// The same for the coordinators.
     pub coordinator_us_per_read: Option<f64>,
+    /// Each node's part in the fill, the warm-ups and the measurement.
+    pub phases: Vec<PhaseReport>,
+    /// Where each node joined from. Empty if the run started them itself.
+    pub node_hosts: Vec<IpAddr>,
     /// Taken at the end, while the nodes held their caches.
     pub audit: Option<Audit>,
 }

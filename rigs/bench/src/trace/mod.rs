@@ -2,7 +2,7 @@
 //!
 //! The way a file was saved (line ends, byte-order mark, spaces, letter case, blank lines, quotes,
 //! separator, further columns, their order, xz) makes no difference. Anything else is an error
-//! that names its line: no line is guessed at or skipped.
+//! that names its line: no line is guessed at, and only a comment is skipped.
 
 mod rows;
 
@@ -152,7 +152,7 @@ mod tests {
         let long = format!("0,R,{}1", "0".repeat(2000));
         let bad =
             ["0,X,1", "0,R", "0,R,1,2", "-1,R,1", "0,R,1.5", "0,R,\"1", "0,R,1099511627776", &long];
-        for line in bad {
+        for line in bad.into_iter().chain(["#N/A,R,1", "\"#REF!\",R,1"]) {
             let text = format!("node,op,block\r\n\r\n0,R,1\r\n{line}\r\n");
             let error = Trace::read(text.as_bytes()).unwrap_err().to_string();
             assert!(error.starts_with("line 4: expected"), "{error}");

@@ -11,6 +11,8 @@ use crate::access::Op;
 
 const HEADER: [&str; 3] = ["node", "op", "block"];
 const SEPARATORS: [char; 3] = [',', ';', '\t'];
+/// What a spreadsheet saves for a cell whose formula has failed.
+const ERROR_CELLS: [&str; 7] = ["#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
 const MAX_LINE_BYTES: usize = 1024;
 /// A trace is held in memory, and this many accesses take up to 8 GB.
 const MAX_ACCESSES: usize = 200_000_000;
@@ -106,7 +108,8 @@ impl Line<'_> {
 
     /// A spreadsheet puts quotes around one that has its separator in it.
     fn is_comment(&self) -> bool {
-        self.text.trim_start().trim_start_matches('"').starts_with('#')
+        let text = self.text.trim_start().trim_start_matches('"');
+        text.starts_with('#') && !ERROR_CELLS.iter().any(|it| text.starts_with(it))
     }
 
     /// As in Excel's first line `sep=;`.

@@ -10,7 +10,9 @@ use std::thread::sleep;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use onecopy_cluster::Control;
 use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{BLOCK_SIZE, ZERO_BLOCK};
 use rand::seq::IteratorRandom;
 use rand::{random_bool, random_range};
@@ -33,6 +35,7 @@ impl Injection<'_> {
         self.rewrite(COLD)?;
         if let SplitInDrain | SplitInAbsence | SplitInFault = self.kind {
             self.split_rot()?;
+            self.await_mirrors()?;
         }
         if self.kind == SplitInFault {
             let keeps_disks =
@@ -141,6 +144,17 @@ impl Injection<'_> {
                 }
             })
         })
+    }
+
+    /// A long pause for spoiling puts a server out. Losing its partner then would be a second fault.
+    fn await_mirrors(&self) -> Result<()> {
+        let control = Control::new(self.stage.cluster.file());
+        let is_mirrored = |map: ClusterMap| map.shards.iter().all(|it| it.in_sync().count() == 2);
+        ensure!(
+            within_a_minute(|| control.map().is_ok_and(is_mirrored)),
+            "a server that was paused for spoiling is not in sync again"
+        );
+        Ok(())
     }
 
     /// Lets `spoil` change each slot that holds a block, given its offset, while the server is paused.

@@ -3,9 +3,11 @@
 mod busy;
 mod callers;
 mod clones;
+mod copies;
 mod crowd;
 pub(crate) mod elsewhere;
 pub(crate) mod gateways;
+mod ledger;
 mod nbd;
 mod operator;
 mod order;
@@ -44,7 +46,9 @@ pub type Record = values::Record<Party>;
 pub enum Mix {
     /// Reads and writes through NBD and the library, with `where` and `audit` beside them
     Light,
-    /// Also a crowd on one block, writers that die or hang up, writes in a known order, snapshots and clones
+    /// The light load, and increments, rollbacks and a second cluster's replicas, which are promoted
+    Copies,
+    /// The light load, and a crowd on one block, writers that die or hang up, writes in a known order, snapshots and clones
     Full,
     /// Also short deadlines, queues, updates, read-ahead and blocks that compress
     Busy,
@@ -65,6 +69,10 @@ impl MixedLoad {
             (0..GATEWAYS).map(|id| stage.start_gateway(id)).collect::<Result<Vec<_>>>()?;
         let mut load = Self::start(&stage.cli, &stage.network, &sockets)?;
         load.sweep(shards);
+        if mix == Mix::Copies {
+            let second = stage.start_second_site()?;
+            copies::start(&mut load, [stage.cli.clone(), second])?;
+        }
         if mix >= Mix::Full {
             load.hoard(&stage.cli)?;
             load.crowd = Some(Crowd::gather(&mut load, &sockets));

@@ -30,10 +30,11 @@ const CLONE_PREFIX: &str = "chain-clone-";
 const PATIENCE: Duration = Duration::from_secs(60);
 const PAUSE: Duration = Duration::from_millis(500);
 
-/// A pair that was taken, the writes that it must have, and those that it has been seen to have.
+/// A pair that was taken, the writes that it must and may have, and those that it has been seen to have.
 struct Pair {
     name: String,
     least: u64,
+    most: u64,
     seen: Option<u64>,
 }
 
@@ -152,17 +153,18 @@ impl Operator {
         let of = |volume| (volumes.named(volume).expect("nobody deletes it").clone(), name.clone());
         snapshots.take(&Chain::VOLUMES.map(of))?;
         count("pairs of snapshots taken", 1);
-        self.pairs.push(Pair { name, least, seen: None });
+        // One write may be under way.
+        self.pairs.push(Pair { name, least, most: self.chain.written() + 1, seen: None });
         Ok(())
     }
 
     /// Says whether every read was answered.
     fn check_pair(&mut self, at: usize) -> Result<bool> {
-        let Pair { name, least, seen } = &mut self.pairs[at];
+        let Pair { name, least, most, seen } = &mut self.pairs[at];
         let Some(last) = Chain::moment_of(self.chain.client(), name)? else { return Ok(false) };
         ensure!(
-            last >= *least,
-            "the snapshots {name} end at write {last}, and were begun after {least}"
+            (*least..=*most).contains(&last),
+            "the snapshots {name} end at write {last}, and were taken between {least} and {most}"
         );
         let before = *seen.get_or_insert(last);
         ensure!(last == before, "the snapshots {name} ended at write {before}, and now at {last}");

@@ -75,6 +75,8 @@ pub struct Stage {
     pub(crate) nodes: Vec<NodeProcess>,
     gateways: Gateways,
     pub(crate) cluster: LocalCluster,
+    /// Another cluster, which no fault hits.
+    second_site: Option<LocalCluster>,
     /// Every party's cluster file leads through it.
     pub network: Network,
     /// These tools reach the cluster directly.
@@ -124,6 +126,7 @@ impl Stage {
             gateways: Gateways::new(network.clone()),
             cli: Cli { binary: setup.release.clone(), file: cluster.file_path().into() },
             cluster,
+            second_site: None,
             network,
             recorder: Recorder::create(dir, "faults", None)?,
             caller: Caller::new(Party::Heir),
@@ -150,6 +153,15 @@ impl Stage {
             self.nodes.push(NodeProcess::start(Task { name, cluster_file, ..task.clone() })?);
         }
         Ok(())
+    }
+
+    /// Gives its tools.
+    pub(crate) fn start_second_site(&mut self) -> Result<Cli> {
+        let dir = self.cli.file.with_file_name("second-site");
+        let (ram, threads) = (Some(2 << 20), Some(Threads::Each(1)));
+        let spec = Spec { servers: Some(2), ram, threads, ..Spec::default() };
+        let site = self.second_site.insert(LocalCluster::start(&self.cli.binary, &dir, &spec)?);
+        Ok(Cli { binary: self.cli.binary.clone(), file: site.file_path().into() })
     }
 
     /// Gives its socket.
@@ -305,10 +317,13 @@ impl Stage {
     }
 
     /// Stops everything, and frees the space of the data. Logs and records stay.
-    pub(crate) fn clear(mut self) -> Result<()> {
-        self.cluster.stop();
-        let mut roles = self.cluster.processes().into_iter();
-        Ok(roles.try_for_each(|role| fs::remove_dir_all(self.cluster.data_dir(role)))?)
+    pub(crate) fn clear(self) -> Result<()> {
+        for mut cluster in [self.cluster].into_iter().chain(self.second_site) {
+            cluster.stop();
+            let mut roles = cluster.processes().into_iter();
+            roles.try_for_each(|role| fs::remove_dir_all(cluster.data_dir(role)))?;
+        }
+        Ok(())
     }
 
     fn release_of(&self, party: Party) -> PathBuf {

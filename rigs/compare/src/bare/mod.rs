@@ -43,6 +43,8 @@ pub struct Options {
     #[arg(long, default_value = "3s", value_parser = parse_time)]
     duration: Duration,
     /// Seal each message with AES-128-GCM
+    // Gives the floor of an encrypted cluster. Off, as loopback is in the clear. Give it beside one
+    // on separate hosts. See journal/authentication.md.
     #[arg(long)]
     encrypted: bool,
 }

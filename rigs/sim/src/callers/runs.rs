@@ -24,6 +24,7 @@ pub(super) struct Runs(BTreeMap<usize, (Detector, BlockAddr, i64)>);
 impl Sim {
     /// Has a running node read ahead. An engine has the blocks staged, whatever the method.
     pub fn hint(&mut self, node: usize, hint: Hint, method: ReadAhead) -> Verdict {
+        self.open_if_clone(node, hint.first.volume());
         self.world.trace(Host::Node(node), format_args!("hints {hint:?} {method:?}"));
         let is_engine = self.nodes[node].engine().is_some();
         self.nodes[node].drive(&mut self.world, hint.first, |node, io| match method {

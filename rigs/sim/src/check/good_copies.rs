@@ -25,6 +25,8 @@ pub struct Harmed {
     doomed: FxHashSet<(BlockAddr, Version)>,
     /// A read of a good copy has failed.
     misread: FxHashSet<(BlockAddr, Version)>,
+    /// Every good copy was on servers that the map had given up, and it has not been mended since.
+    stranded: FxHashSet<(BlockAddr, Version)>,
     /// Some copy has had only the CRC of format 1.
     converted: FxHashSet<(BlockAddr, Version)>,
 }
@@ -36,6 +38,25 @@ impl Sim {
         if !self.good_copies(addr, version).any(|id| entry.involves(id)) {
             self.harmed.doomed.insert((addr, version));
         }
+        self.note_if_given_up(addr, version);
+    }
+
+    fn note_if_given_up(&mut self, addr: BlockAddr, version: Version) {
+        let good = Vec::from_iter(self.good_copies(addr, version));
+        let is_given_up = |&id: &ServerId| self.map().servers.standing(id).is_given_up();
+        if !good.is_empty() && good.iter().all(is_given_up) {
+            self.harmed.stranded.insert((addr, version));
+        }
+    }
+
+    /// Once a shard's pair has good copies again, a snapshot must get the block.
+    fn forget_mended_strandings(&mut self) {
+        let mut stranded = std::mem::take(&mut self.harmed.stranded);
+        stranded.retain(|&(addr, version)| {
+            let cells = self.map().locate(addr).in_sync().map(|it| self.cell_on(it.server, addr));
+            cells.filter(|it| it.version == version && it.is_good()).count() < 2
+        });
+        self.harmed.stranded = stranded;
     }
 
     /// A disk is gone, with whatever good copies it had.
@@ -83,6 +104,9 @@ impl Sim {
                 let old = (0..self.servers.len()).flat_map(|it| self.unconfirmed_on(it));
                 let copies = Vec::from_iter(old.filter(|it| held.contains(it)));
                 self.harmed.touched.extend(copies);
+                for (addr, version) in Vec::from_iter(self.harmed.touched.iter().copied()) {
+                    self.note_if_given_up(addr, version);
+                }
             }
         }
     }
@@ -106,14 +130,14 @@ impl Sim {
     /// The same of a block with this number in any volume or snapshot. Once the cluster
     /// `has_healed`, only harm counts that may have left no good copy.
     pub(crate) fn was_harmed_anywhere(&self, block: u64, has_healed: bool) -> bool {
-        let Harmed { touched, doomed, misread, converted } = &self.harmed;
-        // A volume's block that every holder fails to read may be overwritten.
+        let Harmed { touched, doomed, misread, stranded, converted } = &self.harmed;
+        // A volume's block that no holder in service can read may be overwritten.
         let is_of_volume = |addr: BlockAddr| self.map().volumes.by_id.contains_key(&addr.volume());
         let counts = |it: &(_, _)| {
             !has_healed
                 || doomed.contains(it)
                 || converted.contains(it)
-                || misread.contains(it) && is_of_volume(it.0)
+                || (misread.contains(it) || stranded.contains(it)) && is_of_volume(it.0)
         };
         touched.iter().any(|it| it.0.block() == block && counts(it))
     }
@@ -182,6 +206,7 @@ impl Sim {
     pub(crate) fn check_good_copies(&mut self, at: usize) -> Verdict {
         self.harmed.misread.extend(&self.servers[at].disk.failed_reads);
         self.harmed.touched.extend(self.servers[at].disk.failed_reads.drain(..));
+        self.forget_mended_strandings();
         self.check_undecided(at)?;
         self.check_doomed_writes(at)?;
         self.check_lost_commits(at)?;

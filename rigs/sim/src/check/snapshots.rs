@@ -189,7 +189,8 @@ impl Sim {
             return Ok(false);
         }
         let found = match *outcome {
-            Outcome::Failed(Failure::UnknownVolume) => {
+            // No server vouches for an earlier try at a deleted clone.
+            Outcome::Failed(Failure::UnknownVolume | Failure::OutcomeUnknown) => {
                 return Ok(self.map().volumes.is_deleted(addr.volume()));
             }
             Outcome::Failed(Failure::Corrupt) => {

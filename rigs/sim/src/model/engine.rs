@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_map_rules::VolumeEdit;
+use onecopy_map_rules::{Action, RewriteEdit, VolumeEdit, VolumeRef};
 use onecopy_node_rules::{AttachmentState, Grant, OpId};
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::{Placement, Reason};
@@ -84,6 +84,15 @@ impl Sim {
             it.attach(io, VOLUME, attachment.generation, map.clone())
         });
         self.after_step(Host::Node(node))
+    }
+
+    /// Orders a step of the tool that this engine stands for. It may be refused.
+    pub fn rewrite(&mut self, node: usize, edit: RewriteEdit) -> Verdict {
+        let volume = VolumeRef::from(&self.map().volumes.by_id[&VOLUME]);
+        let node = self.nodes[node].id().expect("it runs");
+        self.order(Action::Rewrite { volume, node, edit })?;
+        self.world.catch_watchers_up();
+        Ok(())
     }
 
     /// Shuts an engine that has started down, and opens the volume if it is still its own.

@@ -11,12 +11,23 @@ use crate::world::World;
 
 impl World {
     pub fn report_health(&mut self, host: Host, report: Report) {
+        let servers = self.config.servers + self.config.unseen_servers;
+        if !self.machine_mut(host).reports.lets_pass(&report, servers) {
+            return;
+        }
         self.machine_mut(host).sent += 1;
-        let is_lost = self.network.is_cut(host, Host::Coordinators) || self.mishap();
+        let is_cut = self.network.is_cut(host, Host::Coordinators);
+        if is_cut && self.config.holds_reports {
+            return self.machine_mut(host).held_reports.push(report);
+        }
+        let is_lost = is_cut || self.mishap();
         if let Some(process) = self.process(host).filter(|_| !is_lost) {
             let delay =
                 self.dice.around(self.config.map_delay / 2) + self.work_at_leader(host, &report);
-            self.timeline.after(delay, Event::Report(process, Box::new(report)));
+            let held = std::mem::take(&mut self.machine_mut(host).held_reports);
+            for report in held.into_iter().chain([report]) {
+                self.timeline.after(delay, Event::Report(process, Box::new(report)));
+            }
         }
     }
 

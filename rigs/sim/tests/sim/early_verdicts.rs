@@ -8,6 +8,7 @@ use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::Progress;
 use onecopy_sim::{Config, Host, Load, Sim, Verdict, ensure, ms};
 use onecopy_wire::ServerId;
+use onecopy_wire::block::mix;
 use onecopy_wire::health::Evidence;
 
 use crate::guards::needs;
@@ -212,4 +213,80 @@ fn early_verdicts_break_no_promise_while_the_detectors_lie() -> Verdict {
         sim.run_for(ms(1000))?;
         sim.finish()
     })
+}
+
+const APART: [Host; 3] = [S0, Host::Node(0), Host::Node(1)];
+
+/// Cuts these hosts, which are some of [`APART`], from all that are not.
+fn cut_apart(sim: &mut Sim, hosts: &[Host]) -> Verdict {
+    let rest = [S1, S2, Host::Node(2), Host::Coordinators];
+    let pairs = hosts.iter().flat_map(|&one| rest.map(|other| [Cut(one, other), Cut(other, one)]));
+    sim.inject(&Vec::from_iter(pairs.flatten()))
+}
+
+/// Two of the three nodes were on the first server's side, so they have lagged to every other.
+fn after_partition(config: Config, length: Duration) -> Verdict<Sim> {
+    let mut sim = ring(config)?;
+    cut_apart(&mut sim, &APART)?;
+    sim.run_for(length)?;
+    sim.inject(&APART.map(Rejoin)).map(|()| sim)
+}
+
+fn accuses_no_other(mut sim: Sim) -> Verdict {
+    let accuses = |sim: &mut Sim| sim.findings().iter().any(|it| it.server != ServerId(0));
+    let has_accused = sim.run_until(ms(4000), accuses)?;
+    ensure(!has_accused, Progress, || format!("a sound server is out: {:?}", sim.findings()))?;
+    sim.finish()
+}
+
+#[test]
+fn nodes_that_missed_sound_servers_during_a_partition_put_none_out_as_it_heals() -> Verdict {
+    // The server must be back in sync before its next tick, which few timings bring about.
+    for_each_timing(16 * TIMINGS, |config| {
+        let length = ms(2600 + 3 * config.seed);
+        accuses_no_other(after_partition(config, length)?)
+    })
+}
+
+/// Each connection comes back at its own next retransmission.
+#[test]
+fn nor_do_the_reports_that_it_held_up() -> Verdict {
+    for_each_timing(2 * TIMINGS, |config| {
+        let length = ms(2200 + 100 * config.seed);
+        let mut sim = after_partition(Config { holds_reports: true, ..config }, length)?;
+        cut_apart(&mut sim, &APART[1..])?;
+        sim.inject(&[Cut(S0, Host::Coordinators)])?;
+        sim.inject_after(ms(400), Rejoin(S0));
+        APART[1..].iter().for_each(|&node| sim.inject_after(ms(900), Rejoin(node)));
+        accuses_no_other(sim)
+    })
+}
+
+#[test]
+fn a_server_whose_connections_keep_stalling_is_out_though_its_cluster_spaces_reports() -> Verdict {
+    for_each_timing(2 * TIMINGS, |config| {
+        let mut sim = ring(Config { unseen_servers: 750, ..config })?;
+        for began in (0..6).map(|turn| ms(400 * turn)) {
+            let cut = [S1, S2, Host::Node(0), Host::Node(1)];
+            cut.into_iter().for_each(|it| sim.inject_after(began, Cut(it, S0)));
+            [S1, S2].into_iter().for_each(|it| sim.inject_after(began + ms(300), Rejoin(it)));
+        }
+        is_out_within(&mut sim, S0, ms(2400))?;
+        sim.finish()
+    })
+}
+
+/// The pauses last up to 600 ms, and so do the times in which a server runs.
+#[test]
+#[should_panic(expected = "a healthy server was thrown out")]
+fn servers_whose_hosts_withhold_half_of_their_time_keep_their_shards() {
+    let mut sim = ring(config()).unwrap();
+    for server in 0..3 {
+        let mut at = Duration::ZERO;
+        for (turn, fault) in (200 * server..).zip([Freeze, Thaw].repeat(100)) {
+            at += ms(1 + mix(turn as u64) % 600);
+            sim.inject_after(at, fault(Host::Server(server)));
+        }
+    }
+    sim.run_without_failover(ms(50_000)).unwrap();
 }

@@ -59,6 +59,7 @@ mod resync;
 #[cfg(debug_assertions)]
 mod resync_hints;
 mod riders;
+mod rollbacks;
 mod script;
 mod scrub;
 mod seals;

@@ -1,16 +1,19 @@
 //! Thin clones: each guard, and what their blocks do in the caches. `seeds` has them under every plan.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_sim::Fault::*;
+use onecopy_sim::Fault::{self, *};
+use onecopy_sim::Host::Coordinators;
 use onecopy_sim::Promise::{OneMoment, Progress};
 use onecopy_sim::{Config, Done, Host, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::clones::Cloned;
-use onecopy_wire::session::{Placement, Source};
+use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 
 use crate::guards::needs;
 use crate::script::*;
+
+const N0: Host = Host::Node(0);
 
 /// Gives a snapshot that has [`BLOCK`], and that block of its clone.
 fn start(config: Config) -> Verdict<(Sim, VolumeId, BlockAddr)> {
@@ -142,5 +145,55 @@ fn an_inherited_block_that_the_primary_cannot_read_comes_from_the_mirror() -> Ve
     assert!(sim.flatten(addr.volume())?);
     sim.inject(&[Damage(0, addr.within(Cloned::base(addr.volume())))])?;
     is_inherited(&mut sim, 1, addr)?;
+    sim.finish()
+}
+
+/// Node 0's write is applied and read, and has no answer when its clone is deleted.
+fn delete_under_a_write(hold_answer: &[Fault], then: impl FnOnce(&mut Sim) -> Verdict) -> Verdict {
+    let homes = vec![config().homes[0]; 16];
+    let (mut sim, _, addr) = start(Config { homes, ..config() })?;
+    is_inherited(&mut sim, 0, addr)?;
+    sim.inject(hold_answer)?;
+    let write = sim.call(0, addr, Op::Write(Placement::Uncached))?;
+    while sim.perform(1, addr, Op::Settle)? == Done::Settled(Version::INHERITED) {
+        sim.run_for(ms(1))?;
+    }
+    assert!(sim.read(1, addr)?.0 > Version::INHERITED);
+    sim.delete_clone(addr.volume())?;
+    assert_eq!(sim.result(write), None);
+    then(&mut sim)?;
+    sim.run_to(|sim| sim.result(write).is_some())?;
+    assert_eq!(sim.result(write), Some(Done::Failed(Failure::OutcomeUnknown)));
+    sim.finish()
+}
+
+#[test]
+fn a_server_that_never_knew_a_deleted_clone_does_not_vouch_for_a_writes_first_try() -> Verdict {
+    delete_under_a_write(&[Deafen(N0)], |sim| {
+        sim.inject(&[Crash(S0), Crash(S1), Start(S0), Start(S1)])
+    })
+}
+
+#[test]
+fn nor_does_a_primary_that_steps_down_with_that_write() -> Verdict {
+    let hold_answer = [Cut(S1, S0), Cut(S0, Coordinators), Cut(Coordinators, S0)];
+    let blind_node = [Cut(N0, S1), Cut(N0, Coordinators), Cut(Coordinators, N0)];
+    delete_under_a_write(&[hold_answer, blind_node].concat(), |sim| {
+        sim.tell_volumes(0);
+        sim.inject(&[Rejoin(S0)])
+    })
+}
+
+#[test]
+fn a_first_try_at_a_deleted_clone_is_still_known_to_have_failed() -> Verdict {
+    let (mut sim, _, addr) = start(config())?;
+    is_inherited(&mut sim, 0, addr)?;
+    sim.inject(&[Cut(Coordinators, N0)])?;
+    sim.delete_clone(addr.volume())?;
+    sim.run_for(ms(100))?;
+    let write = sim.call(0, addr, Op::Write(Placement::Uncached))?;
+    assert_eq!(sim.result(write), None, "the node has heard, and asks no server");
+    sim.run_to(|sim| sim.result(write).is_some())?;
+    assert_eq!(sim.result(write), Some(Done::Failed(Failure::UnknownVolume)));
     sim.finish()
 }

@@ -79,7 +79,9 @@ impl Judge {
             }
         }
         let verdict = |dispute: &Dispute| {
-            self.is_fit_to_judge(now, near, dispute).then_some(())?;
+            let is_ripe =
+                self.is_current(near, dispute) && self.is_fit_to_judge(now, near, dispute);
+            is_ripe.then_some(())?;
             let evidence = self.case(now, near, dispute, map).decide()?;
             let verdict = self.records.rule(now, report.author, dispute.partner, evidence, map)?;
             Some(((dispute.peer(), verdict), (dispute.peer(), evidence)))
@@ -142,6 +144,13 @@ impl Judge {
             silences: report.disputes.iter().map(silence).collect(),
         };
         self.lanes.insert(near, testimony);
+    }
+
+    /// Reports that a partition held up arrive after it, when its author's nodes still lag to all
+    /// other servers. None of those can answer the judgement in which their dispute was opened.
+    fn is_current(&self, near: ServerLane, dispute: &Dispute) -> bool {
+        let lane = &self.lanes[&near];
+        lane.answered.0 >= lane.silences[&(dispute.peer(), dispute.began)].opened
     }
 
     /// A leader whose own host is sick hears only the server there. So a majority must have heard it

@@ -31,9 +31,9 @@ impl Court {
         let info =
             |id: u32| ServerInfo { domain: Some((id / 2).to_string()), ..Default::default() };
         let by_id = (0..6).map(|id| (ServerId(id), info(id))).collect();
+        self.now = self.now + TICK;
         let (lane, answers, has_failed) =
             (self.lane, self.now, shortfall.is_none() && !self.only_lags);
-        self.now = self.now + TICK;
         let dispute = Dispute {
             missed_by: 0,
             narrow: None,

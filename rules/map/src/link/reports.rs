@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use onecopy_protocol::health::{LAGGING, LATE};
 use onecopy_protocol::timing::TICK;
-use onecopy_wire::health::Report;
+use onecopy_wire::health::{Dispute, Report};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::{LaneId, Time};
 
@@ -21,16 +21,30 @@ pub struct ReportPace(BTreeMap<LaneId, Told>);
 
 struct Told {
     sent: Time,
-    /// Each link that lags, with `false`, and each that has failed, with `true`.
-    troubles: BTreeSet<(ServerLane, bool)>,
+    troubles: BTreeSet<(ServerLane, Trouble)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Trouble {
+    Lag,
+    /// It shows only between a link's stalls, so reports at even gaps can miss it every time.
+    Delay,
+    Failure,
+}
+
+fn troubles(it: &Dispute) -> impl Iterator<Item = (ServerLane, Trouble)> {
+    let all = [
+        (it.lag > LAGGING, Trouble::Lag),
+        (it.is_delayed.0, Trouble::Delay),
+        (it.has_failed, Trouble::Failure),
+    ];
+    all.into_iter().filter_map(|(has, trouble)| has.then_some((it.peer(), trouble)))
 }
 
 impl ReportPace {
-    /// Whether this one leaves. The first to tell that a link lags or has failed always does.
+    /// Whether this one leaves. The first to tell of each trouble of a link always does.
     pub fn lets_pass(&mut self, report: &Report, servers: usize) -> bool {
-        let lagging = report.disputes.iter().filter(|it| it.lag > LAGGING).map(|it| (it, false));
-        let failed = report.disputes.iter().filter(|it| it.has_failed).map(|it| (it, true));
-        let troubles = BTreeSet::from_iter(lagging.chain(failed).map(|it| (it.0.peer(), it.1)));
+        let troubles = BTreeSet::from_iter(report.disputes.iter().flat_map(troubles));
         // The leader forgets a report once it is late.
         let gap = (Duration::from_secs(servers as u64) / REPORTS_PER_SECOND).min(LATE * 3 / 4);
         let gap = if troubles.is_empty() { gap } else { gap / 2 };
@@ -48,7 +62,6 @@ impl ReportPace {
 
 #[cfg(test)]
 mod tests {
-    use onecopy_wire::health::Dispute;
     use onecopy_wire::{Incarnation, Member, ServerId};
 
     use super::*;

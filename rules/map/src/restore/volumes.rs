@@ -46,6 +46,9 @@ pub(super) fn name(
     }
     // A later id may be another thing's on the disks than in the list.
     volumes.rewrites.0.retain(|id, _| *id <= last_proven && volumes.by_id.contains_key(id));
+    if !is_current {
+        ends.keys().for_each(|&id| findings.recovered.extend(open_if_unguarded(volumes, id)));
+    }
     for volume in volumes.by_id.values_mut() {
         volume.attachment = None;
         if volumes.rewrites.0.get(&volume.id).is_some_and(|it| it.closure.is_some()) {
@@ -58,6 +61,20 @@ pub(super) fn name(
     }
 }
 
+/// A rollback or a replica's first round may have finished unknown to the list, and running it again
+/// would overwrite all that came later. So its volume opens under another name, which this gives.
+/// A replica with a moment stays closed, as the tools see that this is doubtful.
+fn open_if_unguarded(volumes: &mut Volumes, id: VolumeId) -> Option<String> {
+    let goal = volumes.closure(id)?.snapshot.and_then(|it| volumes.snapshot(it));
+    if goal.is_some_and(|it| it.1.is_temporary()) {
+        return None;
+    }
+    let (name, rewrite) = (unused_name(volumes, id), volumes.rewrites.0.get_mut(&id)?);
+    (rewrite.closure, rewrite.pairing) = (None, None);
+    volumes.by_id.get_mut(&id)?.name.clone_from(&name);
+    Some(name)
+}
+
 /// Whether the disk has mirrored writes past the size that its own server knew.
 fn has_outgrown(survey: &Survey, id: VolumeId) -> bool {
     let known = survey.known.volumes.as_ref().and_then(|it| it.by_id.get(&id));
@@ -66,14 +83,18 @@ fn has_outgrown(survey: &Survey, id: VolumeId) -> bool {
     known.is_some_and(|volume| !volume.shrinking && ends.any(|&end| end > volume.blocks))
 }
 
-fn recovered(volumes: &Volumes, id: VolumeId, blocks: u64) -> Volume {
+fn unused_name(volumes: &Volumes, id: VolumeId) -> String {
     let mut name = format!("recovered-{}", id.0);
     while volumes.named(&name).is_some() {
         name.push('_');
     }
+    name
+}
+
+fn recovered(volumes: &Volumes, id: VolumeId, blocks: u64) -> Volume {
     Volume {
         id,
-        name,
+        name: unused_name(volumes, id),
         blocks,
         victim_cache: true,
         // Its owner may have opted out.

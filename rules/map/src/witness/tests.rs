@@ -356,6 +356,19 @@ fn a_server_adds_a_way_for_the_silent_coordinators_and_returns_to_the_first_that
     assert_eq!(counts(&mut paced, 14..17, |_| true), [7, 3, 3]);
 }
 
+/// It is silent for half of each second, as a lossy link is.
+#[test]
+#[should_panic = "known issue 1720"]
+fn a_gatherer_that_keeps_stalling_is_not_relied_on_alone() {
+    let mut paced = Paced::new();
+    paced.1.set_ways(Time(ms(150)), groups_of(9, 64, &[]).ways());
+    for at in 2..60 {
+        ask(&mut paced, at * 100, |it| it.way != through(1) || at % 10 >= 5);
+    }
+    let ways = BTreeSet::from_iter(paced.write(5950).unwrap().to.iter().map(|it| it.way));
+    assert!(ways.contains(&through(63)), "known issue 1720: a write's note takes only {ways:?}");
+}
+
 #[test]
 fn while_nobody_answers_it_tries_two_partners_at_a_time_and_rests_between() {
     let (mut paced, mut tried) = (Paced::new(), BTreeSet::new());

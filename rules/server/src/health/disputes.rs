@@ -104,8 +104,10 @@ impl Shards {
         };
         let (began, _) = *health.dispute.get_or_insert((cx.now, None));
         let narrow = narrow.map(|it| (it, cx.link_width()));
-        // The partner first gets time to ask its own nodes.
-        let missed_by = if is_missed && cx.now - began > LATE { cx.count_missing(peer) } else { 0 };
+        // The partner first gets time to ask its own nodes. If it has just come back, they must find it.
+        let is_back = !has_failed && !cx.host.partners.links[&peer].is_established();
+        let has_had_time = cx.now - began > LATE && !is_back;
+        let missed_by = if is_missed && has_had_time { cx.count_missing(peer) } else { 0 };
         Some(Dispute {
             partner,
             lane: peer.lane,

@@ -118,7 +118,7 @@ impl Instance {
             archives: retention.archives,
             keeps_older: kept.saw_stop,
         };
-        let log =
+        let mut log =
             wal::restore(&mut blocks, &claim.outside, &head, &skeleton, needs, random::number())?;
         skeleton.forget_unused_segments();
         deleted.redo_edits_of_histories(&head, if kept.saw_stop { &histories } else { &[] })?;
@@ -129,6 +129,7 @@ impl Instance {
         begin_run(&blocks, &mut head, &mut run, &losses, log.anchor)?;
         write_control(&head)?;
 
+        log.chunks.reserve = room::reserve(&volume, retention);
         let chunks = Arc::new(log.chunks);
         let shipper =
             Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), seals, &head.wal);

@@ -2,12 +2,16 @@
 //!
 //! An agent whose write was refused leaves a note. The next start then discards all that PostgreSQL's
 //! first checkpoint would remove, before it writes anything.
+//!
+//! A table can be dropped only after a recovery, which writes the pages that the volume lacks. The
+//! room for that is a reserve of old WAL, which costs no write. Only a start with
+//! `default_transaction_read_only` gives it up, or the load that filled the disks would take it too.
 
 use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Error, Result};
-use onecopy_client::Failure;
+use onecopy_client::{BLOCK_SIZE, EngineVolume, Failure};
 use onecopy_postgres_channel::Retention;
 
 use super::blocks::Blocks;
@@ -18,7 +22,10 @@ use super::{slot, wal};
 
 const NOTE: &str = "onecopy_disks_full";
 const WAY_ON: &str = "no room; if a slot keeps WAL, delete its directory in pg_replslot or set \
-                      max_slot_wal_keep_size, and start again";
+                      max_slot_wal_keep_size, and start again. To drop a table, start with \
+                      `-c default_transaction_read_only=on`";
+/// For the writes that were under way, their WAL, and the statements that free space.
+const SLACK: u64 = 64 << 20;
 
 /// Leaves the note if that is what the error is about, and then adds the way on.
 pub fn note_if_full(error: Error) -> Error {
@@ -46,6 +53,13 @@ pub fn forget_lack() {
     let _ = fs::remove_file(NOTE);
 }
 
+/// How many chunks of old WAL are held back. They leave the WAL half of what a full volume keeps for it.
+pub fn reserve(volume: &EngineVolume, keeps: Retention) -> usize {
+    let wanted =
+        if keeps.is_read_only { 0 } else { keeps.buffers.min(keeps.most_recycled) + SLACK };
+    (wanted.min(volume.blocks() / 32 * BLOCK_SIZE as u64) / wal::CHUNK_BYTES) as usize
+}
+
 /// Call it once the working directory has been made, with the slots that are to stay.
 pub fn make(blocks: &mut Blocks, head: &Head, skeleton: &Skeleton, keeps: Retention) -> Result<()> {
     let mut wanted = head.redo().saturating_sub(keeps.least);
@@ -59,7 +73,12 @@ pub fn make(blocks: &mut Blocks, head: &Head, skeleton: &Skeleton, keeps: Retent
         wanted = wanted.min(skeleton.paths().filter_map(summary_end).max().unwrap_or(0));
     }
     crate::log("the servers' disks were full, so WAL that nothing keeps is discarded");
-    wal::discard_before(blocks, head, skeleton, keeps.archives, wanted)?;
+    let reserve = reserve(&blocks.volume, keeps);
+    wal::discard_before(blocks, head, skeleton, keeps.archives, wanted, reserve)?;
+    if keeps.is_read_only {
+        // Recovery writes those pages anew, perhaps before a sweep has freed their old places.
+        blocks.space.discard_beyond(&skeleton.lengths())?;
+    }
     blocks.space.discard_garbage()
 }
 

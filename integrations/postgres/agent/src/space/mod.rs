@@ -128,7 +128,21 @@ impl Space {
 
     /// The same for these blocks of a fork, which keeps them.
     pub fn discard_pages(&self, fork: Fork, blocks: Range<u32>) -> Result<()> {
-        let places = blocks.filter_map(|block| self.placement().locate(PageId { fork, block }));
+        self.discard_each(blocks.map(|block| PageId { fork, block }))
+    }
+
+    /// The same for the pages that [`Self::reset`] would cut off.
+    pub fn discard_beyond(&self, lengths: &FxHashMap<Fork, u32>) -> Result<()> {
+        let forks = self.placement().in_order(|fork| !is_own(fork));
+        let pages = forks.into_iter().flat_map(|fork| {
+            let kept = lengths.get(&fork).copied().unwrap_or(0);
+            (kept..self.length(fork)).map(move |block| PageId { fork, block })
+        });
+        self.discard_each(pages)
+    }
+
+    fn discard_each(&self, pages: impl Iterator<Item = PageId>) -> Result<()> {
+        let places = pages.filter_map(|page| self.placement().locate(page));
         self.discard(places.map(|run| run.start..run.start + 1))
     }
 

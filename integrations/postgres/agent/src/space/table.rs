@@ -148,7 +148,7 @@ impl Table {
     /// Makes up to so many units spare, lowest first. It leaves the volume's last `reserve` blocks.
     pub fn take_spares(&mut self, grain: Grain, count: usize, reserve: u64) -> Result<Vec<Unit>> {
         while grain == Grain::Cell
-            && self.free[grain as usize].len() < count
+            && !self.has_free(grain, count, reserve)
             && let Some(extent) = self.find_free(Grain::Extent, reserve)
         {
             self.split(extent)?;
@@ -163,12 +163,22 @@ impl Table {
         self.save().map(|()| spares)
     }
 
+    /// Those in the volume's last `reserve` blocks do not count.
+    fn has_free(&self, grain: Grain, count: usize, reserve: u64) -> bool {
+        let usable = self.free[grain as usize].iter().take_while(|it| self.leaves(**it, reserve));
+        usable.take(count).count() == count
+    }
+
+    fn leaves(&self, unit: Unit, reserve: u64) -> bool {
+        unit.blocks().end + reserve <= self.volume.blocks()
+    }
+
     fn find_free(&mut self, grain: Grain, reserve: u64) -> Option<Unit> {
         if self.free[Grain::Extent as usize].is_empty() {
             self.add_group(List::unwritten());
         }
         let lowest = self.free[grain as usize].first().copied();
-        lowest.filter(|it| it.blocks().end + reserve <= self.volume.blocks())
+        lowest.filter(|&it| self.leaves(it, reserve))
     }
 
     /// Its cells' list is on the volume first, so one that is missing there was lost.

@@ -383,7 +383,7 @@ impl Ram {
 
     fn occupy(&mut self, slot: u32, it: Resident, rank: Rank, bytes: &Block) {
         self.fetch_ahead();
-        let may_shrink = !codec::looks_random(bytes) && self.quotas.compresses(it.addr);
+        let may_shrink = self.quotas.compresses(it.addr) && !codec::looks_random(bytes);
         let frame =
             self.frames.take(if may_shrink { Usage::Queued(slot) } else { Usage::Plain(slot) });
         let new = Slot { resident: Some(it), place: Place::Plain(frame) };

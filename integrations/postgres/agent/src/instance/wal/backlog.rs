@@ -44,15 +44,17 @@ pub(super) fn first_read(
 }
 
 /// Discards the WAL that is before `wanted`, and that neither recovery nor the archive needs. Its
-/// readers then find it lost.
+/// readers then find it lost. It leaves a `reserve` of so many spare chunks.
 pub fn discard_before(
     blocks: &mut Blocks,
     head: &Head,
     skeleton: &Skeleton,
     archives: bool,
     wanted: u64,
+    reserve: usize,
 ) -> Result<()> {
-    let chunks = Chunks::load(blocks, &head.wal)?;
+    let mut chunks = Chunks::load(blocks, &head.wal)?;
+    chunks.reserve = reserve;
     let first = first_read(&chunks, head, skeleton, archives, wanted);
     chunks.discard_before(blocks, first.map_or(0, |(number, _)| number))
 }

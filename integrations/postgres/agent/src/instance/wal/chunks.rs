@@ -1,6 +1,6 @@
 //! The log's space. Each chunk of it is a fork, which is used again once its WAL is not needed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::Result;
 use onecopy_client::BLOCK_SIZE;
@@ -13,6 +13,7 @@ use crate::instance::blocks::{Area, Blocks};
 
 /// Blocks in a chunk.
 pub const CHUNK: u64 = 2048;
+pub const CHUNK_BYTES: u64 = CHUNK * BLOCK_SIZE as u64;
 
 struct Chunk {
     fork: Fork,
@@ -35,7 +36,8 @@ pub type Start = (u64, (u32, u64));
 struct State {
     /// By the number of their first block, over [`CHUNK`].
     used: BTreeMap<u64, Chunk>,
-    spare: Vec<Fork>,
+    /// Oldest first.
+    spare: VecDeque<Fork>,
     /// No fork has this number, or a higher one.
     unused_fork: u32,
     /// The number of the block that is being filled.
@@ -44,6 +46,9 @@ struct State {
 
 pub struct Chunks {
     state: Mutex<State>,
+    /// So many of the newest spare ones stay as they are, to be discarded if [room](crate::instance::room)
+    /// is needed.
+    pub reserve: usize,
 }
 
 impl Chunks {
@@ -52,17 +57,20 @@ impl Chunks {
         let mut state = State { last: first, ..State::default() };
         let forks = blocks.space.placement().in_order(|it| it == Area::Wal.fork(it.relation));
         state.unused_fork = forks.iter().map(|it| it.relation + 1).max().unwrap_or(0);
+        let mut spare = Vec::new();
         for (fork, piece) in read_each(blocks, &forks, 0)? {
-            match piece.filter(|it| it.number >= first) {
-                Some(piece) => {
+            match piece {
+                Some(piece) if piece.number >= first => {
                     let other = state.used.insert(piece.number / CHUNK, Chunk::new(fork, &piece));
                     assert!(other.is_none(), "a chunk keeps its fork, even beyond a gap");
                 }
-                None => state.spare.push(fork),
+                old => spare.push((old.map(|it| it.number), fork)),
             }
         }
+        spare.sort_by_key(|it| it.0);
+        state.spare = spare.into_iter().map(|it| it.1).collect();
         let mut headless = BTreeMap::<u64, Vec<Chunk>>::new();
-        for (fork, piece) in read_each(blocks, &state.spare, 1)? {
+        for (fork, piece) in read_each(blocks, state.spare.make_contiguous(), 1)? {
             if let Some(piece) = piece.filter(|it| it.number >= first)
                 && !state.used.contains_key(&(piece.number / CHUNK))
             {
@@ -74,7 +82,7 @@ impl Chunks {
             state.spare.retain(|it| *it != chunks[0].fork);
             state.used.insert(index, chunks.remove(0));
         }
-        Ok(Self { state: Mutex::new(state) })
+        Ok(Self { state: Mutex::new(state), reserve: 0 })
     }
 
     /// Oldest first.
@@ -95,11 +103,12 @@ impl Chunks {
         *last = number;
     }
 
-    /// Discards the spare chunks, and those before this block but for the number of each. It writes
-    /// nothing. The newest come first, as a snapshot is the least likely to have them.
+    /// Discards the chunks before this block and the spare ones outside the reserve, but for the number
+    /// of each. It writes nothing. The newest come first, as a snapshot is the least likely to have them.
     pub(super) fn discard_before(&self, blocks: &Blocks, number: u64) -> Result<()> {
         let State { used, spare, .. } = &*self.state.lock();
         let old = used.range(..number / CHUNK).rev().map(|(_, chunk)| &chunk.fork);
+        let spare = spare.iter().rev().skip(self.reserve);
         old.chain(spare).try_for_each(|&fork| blocks.space.discard_pages(fork, 1..CHUNK as u32))
     }
 
@@ -126,7 +135,9 @@ impl Chunks {
             assert_eq!(piece.number, *last);
             *last += 1;
             let chunk = used.entry(piece.number / CHUNK).or_insert_with(|| {
-                let fork = spare.pop().unwrap_or(Area::Wal.fork(*unused_fork));
+                let is_left_over = spare.len() > self.reserve;
+                let fork = spare.pop_front_if(|_| is_left_over);
+                let fork = fork.unwrap_or(Area::Wal.fork(*unused_fork));
                 *unused_fork = (fork.relation + 1).max(*unused_fork);
                 Chunk::new(fork, piece)
             });
@@ -144,18 +155,18 @@ impl Chunks {
         needed.map_or(u64::MAX, |it| *it.0).min(state.last / CHUNK) * CHUNK
     }
 
-    /// Call it once the head says that the log starts at `first`. The chunks before that become the
-    /// spare ones, up to so many bytes. The others are freed, and it tells whether there were any.
+    /// Call it once the head says that the log starts at `first`. The chunks before that become
+    /// spare. Beside the reserve as many stay, up to so many bytes. It tells whether it has freed any.
     pub fn trim(&self, blocks: &Blocks, first: u64, most_spare: u64) -> bool {
         let unneeded = {
             let State { used, spare, .. } = &mut *self.state.lock();
-            let old = used.extract_if(..first / CHUNK, |_, _| true);
-            let mut old = Vec::from_iter(old.map(|(_, chunk)| chunk.fork));
-            if old.is_empty() {
+            let old = used.range(..first / CHUNK).count();
+            if old == 0 {
                 return false;
             }
-            let kept = old.len().min(most_spare.div_ceil(CHUNK * BLOCK_SIZE as u64) as usize);
-            [old.split_off(kept), std::mem::replace(spare, old)].concat()
+            spare.extend(used.extract_if(..first / CHUNK, |_, _| true).map(|it| it.1.fork));
+            let kept = self.reserve + old.min(most_spare.div_ceil(CHUNK_BYTES) as usize);
+            Vec::from_iter(spare.drain(..spare.len().saturating_sub(kept)))
         };
         unneeded.iter().for_each(|&fork| blocks.space.placement().cut(fork, 0));
         !unneeded.is_empty()

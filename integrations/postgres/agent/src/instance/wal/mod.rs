@@ -42,7 +42,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::Blocks;
 pub use backlog::{Backlog, discard_before};
-pub use chunks::Chunks;
+pub use chunks::{CHUNK_BYTES, Chunks};
 pub use gaps::Needs;
 pub use groups::Groups;
 pub use restore::restore;
