@@ -25,7 +25,7 @@ impl ClusterVersion {
     /// The oldest that this build speaks, and runs a cluster in.
     pub const OLDEST: Self = Self(5);
     /// The newest, which a new cluster starts in.
-    pub const NEWEST: Self = Self(7);
+    pub const NEWEST: Self = Self(8);
 
     /// The oldest that a database or a tool may speak to a cluster in this version. It rises only
     /// with a version that cannot keep the promises beside an older library.
