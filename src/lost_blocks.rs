@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use onecopy_cluster::Control;
-use onecopy_inspect::{count, name_some};
+use onecopy_inspect::{count, heirs_of, name_some};
 use onecopy_wire::VolumeId;
 use serde::Serialize;
 use serde_json::json;
@@ -31,12 +31,24 @@ pub fn run(global: &Global) -> Result<()> {
         id,
         lost_blocks: blocks.into_iter().collect(),
     }));
-    let text = match rows.is_empty() {
+    let parents = &lost.parents_without_cut;
+    let clones = Vec::from_iter(heirs_of(&volumes, parents).into_iter().map(|it| &it.name));
+    let of_clone = |name| format!("{name} has lost every block that it inherits in some shards");
+    let lines = Vec::from_iter(rows.iter().map(Row::text).chain(clones.iter().map(of_clone)));
+    let text = match lines.is_empty() {
         true => "no block is known to be lost".into(),
-        false => Vec::from_iter(rows.iter().map(Row::text)).join("\n"),
+        false => lines.join("\n"),
     };
-    let shown = json!({ "volumes": rows, "unknown_shards": lost.unknown, "undecided_shards": lost.undecided });
+    let shown = json!({
+        "volumes": rows,
+        "clones": clones,
+        "unknown_shards": lost.unknown,
+        "undecided_shards": lost.undecided,
+    });
     global.print_report(verified, &shown, &text)?;
+    if volumes.by_id.is_empty() && !parents.is_empty() {
+        bail!("the list lacks a clone's blocks: no coordinator leads; see `onecopy status`");
+    }
     if let Some(shards) = name_some("shard", &lost.unknown) {
         bail!("the list may lack blocks: no primary of {shards} answers; see `onecopy status`");
     }

@@ -325,6 +325,7 @@ fn chunks(mut blocks: impl Iterator<Item = u64>, size: usize) -> impl Iterator<I
 }
 
 /// Each block with its bytes, unless it is lost. Scans leave every cached copy where it is.
+/// It fails at a snapshot's block that a server which is away may have.
 fn scan(volume: &onecopy_client::Volume, blocks: &[u64]) -> Result<Vec<(u64, Option<Page>)>> {
     let answers = volume.batch(blocks.iter().copied().map(Request::Scan));
     let pages = blocks.iter().zip(answers).map(|(&block, answer)| match answer {

@@ -76,7 +76,10 @@ impl From<Error> for Fault {
                 Failure::Unavailable => Status::Unavailable,
                 Failure::OutcomeUnknown => Status::OutcomeUnknown,
                 Failure::DiskFull => Status::DiskFull,
-                Failure::Corrupt | Failure::DiskBehind | Failure::Doubtful => Status::Corrupt,
+                Failure::Corrupt
+                | Failure::HolderAway
+                | Failure::DiskBehind
+                | Failure::Doubtful => Status::Corrupt,
                 Failure::Attached => Status::Attached,
                 _ => Status::Failed,
             },

@@ -195,7 +195,7 @@ impl Sim {
         let fold = Fold { shard, term: entry.term, volumes_revision, snapshot, after };
         let Some(primary) = entry.primary else { return Ok(()) };
         let answer = self.command(primary.server.0 as usize, &Query::Fold(fold))?;
-        if let Some(Answer::Folded(Folded::Passed { last, has_left_some })) = answer {
+        if let Some(Answer::Folded(Folded::Passed { last, has_left_some }, _)) = answer {
             let left =
                 &mut self.operators.folding.get_mut(&snapshot).expect("it is under way").left;
             match last.is_some() || has_left_some {

@@ -27,6 +27,7 @@ pub(crate) struct View<'a> {
     pub disk: &'a dyn Disk,
     pub volumes: &'a Volumes,
     pub shard: ShardId,
+    pub shard_count: usize,
 }
 
 /// An inherited block's version has no place in the shard's history, so no disk can lack it.
@@ -37,7 +38,12 @@ pub(crate) fn is_of_a_write(version: Version) -> bool {
 impl Cx<'_> {
     #[inline]
     pub fn view(&self, shard: ShardId) -> View<'_> {
-        View { disk: self.disk, volumes: &self.host.volumes, shard }
+        View {
+            disk: self.disk,
+            volumes: &self.host.volumes,
+            shard,
+            shard_count: self.host.shard_count,
+        }
     }
 
     /// See [`View::version`].
@@ -69,8 +75,13 @@ impl View<'_> {
             || self.has(addr) && listed().is_some_and(|it| !it.discarded)
     }
 
-    /// Ids that together have a version of every block which the volume inherits. A block is under
-    /// an earlier one of them before it is under a later one.
+    /// Whether an accepted loss has taken the snapshot's marker. Nothing then tells what it had.
+    pub fn lacks_cut(self, snapshot: VolumeId) -> bool {
+        !self.has(Snapshot::marker(snapshot, self.shard))
+    }
+
+    /// Ids that together have a version of every block which the volume inherits, unless an ancestor
+    /// [lacks its cut](Self::lacks_cut). A block is under an earlier one before it is under a later one.
     pub fn forebears(self, volume: VolumeId) -> Vec<VolumeId> {
         let base = |id| self.volumes.cloned(id).map(|_| Cloned::base(id));
         let ancestors = self.volumes.ancestors(volume).map(|it| [Some(it.volume), base(it.volume)]);
@@ -104,10 +115,10 @@ impl View<'_> {
         let all = self.volumes.snapshots_of(volume);
         let from_it = &all[all.partition_point(|it| it.id < snapshot)..];
         let cut = self.disk.version(self.shard, Snapshot::marker(snapshot, self.shard));
-        match from_it.first().filter(|it| it.id == snapshot && cut != Version::ZERO) {
-            None => return Whereabouts::Unknown,
+        match from_it.first().filter(|it| it.id == snapshot) {
             Some(it) if addr.block() >= it.blocks => return Whereabouts::Zeros,
-            Some(_) => {}
+            Some(_) if cut != Version::ZERO => {}
+            _ => return Whereabouts::Unknown,
         }
         let live = addr.within(volume);
         let place = match self.disk.version(self.shard, live) {

@@ -63,4 +63,10 @@ pub enum Failure {
          moments; `onecopy volume export --salvage` saves what is left of it"
     )]
     Doubtful,
+    /// A snapshot's block is not lost, but cannot be read now. Since version 8.
+    #[error(
+        "no server in service can read the block, but one that is away may have it; start that \
+         server, or if it is gone for good, run `onecopy declare-lost`; see `onecopy status`"
+    )]
+    HolderAway,
 }

@@ -21,7 +21,9 @@ pub use self::status::{
     VolumeUse,
 };
 use crate::activity::VolumeWaits;
+use crate::proof::FoldProof;
 use crate::snapshot::{CutRow, CutStep, Fold, Folded};
+use crate::version::Since;
 use crate::{BlockAddr, Checksum, NodeId, Serial, ServerId, ShardId, Token, Version, VolumeId};
 
 /// A tool's question.
@@ -187,8 +189,8 @@ pub enum Answer {
     Aside(Vec<AsideCopy>),
     /// See [`Query::Cut`]. Since version 7.
     Cuts(Vec<CutRow>),
-    /// See [`Query::Fold`]. Since version 7.
-    Folded(Folded),
+    /// See [`Query::Fold`]. The end of a walk that has left no block has a proof. Since version 7.
+    Folded(Folded, Since<8, Option<FoldProof>>),
     /// See [`Query::Waits`]. A page that is not full is the last. Since version 7.
     Waits(BTreeMap<VolumeId, VolumeWaits>),
 }

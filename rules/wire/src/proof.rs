@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Serial, ShardId, Version};
+use crate::{Serial, ShardId, Term, Version, VolumeId};
 
 /// A server's word that a shard has committed a version. A node's report of a lost write stops the
 /// shard for every volume, so one whose credential is limited needs this.
@@ -22,6 +22,26 @@ impl Proof {
     /// What is signed.
     pub fn statement(shard: ShardId, version: Version) -> Vec<u8> {
         [&b"committed"[..], &shard.0.to_le_bytes(), &version.0.to_le_bytes()].concat()
+    }
+}
+
+/// A primary's word that nothing in its shard reads through a deleted snapshot, or through a clone's
+/// parent. Without it an operator's order could make readers find the blocks of another moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FoldProof {
+    /// The shard.
+    pub shard: ShardId,
+    /// The term in which the primary has passed all its blocks.
+    pub term: Term,
+    /// Of [`Self::statement`], with the signer's certificate.
+    pub signature: Vec<u8>,
+}
+
+impl FoldProof {
+    /// What is signed, for the id of the snapshot or of the clone's base.
+    pub fn statement(&self, id: VolumeId) -> Vec<u8> {
+        let (shard, term) = (self.shard.0.to_le_bytes(), self.term.0.to_le_bytes());
+        [&b"folded"[..], &id.0.to_le_bytes(), &shard, &term].concat()
     }
 }
 

@@ -165,7 +165,7 @@ pub struct Fold {
     pub volumes_revision: u64,
     /// The snapshot, or the base.
     pub snapshot: VolumeId,
-    /// The last block that is known to be done with.
+    /// Where the last page ended. Only a primary of version 7 heeds it: a later one keeps its own.
     pub after: Option<BlockAddr>,
 }
 

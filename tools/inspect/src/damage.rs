@@ -1,10 +1,12 @@
 //! What the servers know to be wrong with their disks' blocks.
 
 use onecopy_wire::inspect::{ServerStatus, ShardStatus};
+use onecopy_wire::map::Volumes;
 use onecopy_wire::{ServerId, ShardId};
 use serde::Serialize;
 
 use crate::census::Census;
+use crate::lost_blocks::{heirs_of, parents_without_cut};
 use crate::warnings::Warning;
 use crate::words::{count, name_some};
 use crate::{ServerReport, Status};
@@ -98,6 +100,18 @@ pub(crate) fn lost_warning(Status { damage, .. }: &Status) -> Option<Warning> {
         ),
         remedy: "start any server that is down, put back a disk that was just replaced, and erase \
                  no disk; `onecopy lost-blocks` lists them, and `onecopy recover` what is left of them",
+    })
+}
+
+pub(crate) fn clones_warning(volumes: &Volumes, census: &Census) -> Option<Warning> {
+    let heirs = heirs_of(volumes, &parents_without_cut(census));
+    let clones = name_some("clone", heirs.iter().map(|it| &it.name))?;
+    Some(Warning {
+        code: "inheritance-lost",
+        cause: format!(
+            "{clones}: a shard has lost the parent's moment, so inherited blocks fail their reads"
+        ),
+        remedy: "save the rest with `onecopy volume export --salvage`, and make the clone again",
     })
 }
 

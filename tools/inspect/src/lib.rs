@@ -52,7 +52,7 @@ pub use self::last_copies::last_copies;
 pub use self::last_heard::{refusal_by, who_hears};
 pub use self::lister::{ListError, Lister, Listing, Outdated};
 pub use self::locate::{CachedCopy, Holder, Location, Tier, locate, locate_among};
-pub use self::lost_blocks::{LostBlocks, lost_blocks};
+pub use self::lost_blocks::{LostBlocks, heirs_of, lost_blocks};
 pub use self::partner_disks::{PartnerDisks, partner_disks};
 pub use self::placement::Placement;
 pub use self::revocation::{spread_revocation, with_servers_revocations};

@@ -1,10 +1,11 @@
 //! Lists the blocks of which no server in service has a good copy.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_cluster::ClusterFile;
 use onecopy_net::admin::DEFAULT_TIMEOUT;
 use onecopy_wire::inspect::{Answer, PAGE, Query};
+use onecopy_wire::map::{Volume, Volumes};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
 use roaring::{MultiOps, RoaringTreemap};
 
@@ -20,11 +21,24 @@ pub struct LostBlocks {
     pub unknown: Vec<ShardId>,
     /// The shards with blocks that no in-sync server in reach can read, and that another may yet supply.
     pub undecided: Vec<ShardId>,
+    /// The clones' parents whose cut a shard has lost.
+    pub parents_without_cut: BTreeSet<VolumeId>,
+}
+
+/// The clones that read through one of `parents`.
+pub fn heirs_of<'a>(volumes: &'a Volumes, parents: &BTreeSet<VolumeId>) -> Vec<&'a Volume> {
+    let is_heir = |id| volumes.ancestors(id).any(|it| parents.contains(&it.snapshot));
+    volumes.by_id.values().filter(|it| is_heir(it.id)).collect()
+}
+
+pub(crate) fn parents_without_cut(census: &Census) -> BTreeSet<VolumeId> {
+    census.present().flat_map(|it| &it.parents_without_cut.0).copied().collect()
 }
 
 /// Asks each shard's in-sync servers. It needs no coordinator.
 pub fn lost_blocks(file: &ClusterFile) -> LostBlocks {
     let (census, mut lost) = (Census::take(file, ANSWER_TIMEOUT), LostBlocks::default());
+    lost.parents_without_cut = parents_without_cut(&census);
     for entry in &census.map.shards {
         let account = |member| Some((member, census.account(Some(member), entry.shard)?.damage));
         let holders = Vec::from_iter(entry.in_sync().filter_map(account));

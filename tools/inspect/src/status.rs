@@ -14,7 +14,7 @@ use serde::Serialize;
 
 use crate::background::{Background, background};
 use crate::census::{Census, resize};
-use crate::damage::Damage;
+use crate::damage::{Damage, clones_warning};
 use crate::placement::Placement;
 use crate::rewrites;
 use crate::server_report::{ServerReport, ServerState};
@@ -239,6 +239,7 @@ impl Status {
         status.warnings = warnings(&status, &census, ahead);
         let closed = map.iter().flat_map(|it| rewrites::warnings(&it.volumes, SystemTime::now()));
         status.warnings.extend(closed);
+        status.warnings.extend(map.iter().flat_map(|it| clones_warning(&it.volumes, &census)));
         status
     }
 

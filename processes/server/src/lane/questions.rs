@@ -5,7 +5,7 @@ use onecopy_os::clock;
 use onecopy_protocol::slices::Slices;
 use onecopy_wire::inspect::{Answer, Query, ServerStatus};
 use onecopy_wire::session::ToNode;
-use onecopy_wire::version::{Build, Party};
+use onecopy_wire::version::{Build, Party, Since};
 
 use super::Lane;
 use crate::connection_limits::MAX_TOOLS;
@@ -51,7 +51,13 @@ impl Lane {
                 return self.to_front.answer(number, Answer::Status(status.into()));
             }
             _ => {
-                let answer = machine.apply(|server, io| server.on_query(io, &query));
+                let mut answer = machine.apply(|server, io| server.on_query(io, &query));
+                if let (Query::Fold(fold), Answer::Folded(_, Since(Some(proof)))) =
+                    (&query, &mut answer)
+                {
+                    let credential = machine.net.links.credential();
+                    proof.signature = credential.prove(&proof.statement(fold.snapshot));
+                }
                 return self.to_front.answer(number, answer);
             }
         };

@@ -158,7 +158,7 @@ impl Sim {
                 return Ok(state.is_none_or(|it| it == SnapshotState::Deleted));
             }
             Outcome::Failed(Failure::Doubtful) => return Ok(state != Some(SnapshotState::Named)),
-            Outcome::Failed(Failure::Corrupt) => {
+            Outcome::Failed(Failure::Corrupt | Failure::HolderAway) => {
                 let may_be_lost = state != Some(SnapshotState::Named)
                     || self.was_harmed_anywhere(addr.block(), self.operators.has_healed);
                 let lost = || {

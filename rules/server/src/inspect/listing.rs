@@ -5,7 +5,7 @@ use std::iter;
 use std::ops::Range;
 
 use onecopy_protocol::guard::Guard;
-use onecopy_wire::block::REGIONS;
+use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
 use onecopy_wire::inspect::{Answer, Duty, PAGE};
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
@@ -67,7 +67,12 @@ impl Server {
     }
 
     pub(crate) fn view<'a>(&'a self, io: &'a ServerIo<'_>, shard: ShardId) -> View<'a> {
-        View { disk: io.disk, volumes: &self.host.volumes, shard }
+        View {
+            disk: io.disk,
+            volumes: &self.host.volumes,
+            shard,
+            shard_count: self.host.shard_count,
+        }
     }
 }
 
@@ -79,12 +84,13 @@ fn page_of(
     blocks: Range<u64>,
     after: Option<BlockAddr>,
 ) -> Answer {
-    let mut ids = view.forebears(volume);
-    ids.push(volume);
-    let page = Vec::from_iter(walk_all(view, ids, blocks, after).take(PAGE));
-    let last = page.get(PAGE - 1).map(|it| it.addr);
-    let (others, own) = page.split_at(page.partition_point(|it| it.addr.volume() != volume));
-    let mut inherited = BTreeSet::from_iter(others.iter().map(|it| it.addr.within(volume)));
+    let own_after = after.filter(|it| it.volume() == volume);
+    let others = own_after.is_none().then(|| walk_inherited(view, volume, blocks.clone(), after));
+    let others = Vec::from_iter(others.into_iter().flatten().take(PAGE));
+    let own = walk(view.disk, view.shard, volume, blocks, own_after);
+    let own = Vec::from_iter(own.take(PAGE - others.len()));
+    let last = others.iter().copied().chain(own.iter().map(|it| it.addr)).nth(PAGE - 1);
+    let mut inherited = BTreeSet::from_iter(others.iter().map(|it| it.within(volume)));
     inherited.retain(|&addr| view.version(addr) == Version::INHERITED);
     let inherited = inherited.into_iter().map(|addr| (addr, Version::INHERITED));
     let rows = own.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version));
@@ -92,17 +98,42 @@ fn page_of(
     Answer::Blocks { rows: inherited.chain(rows).collect(), last, digest }
 }
 
-/// A [`walk`] through each of `ids` in turn. It starts again if that of `after` is not among them.
-pub(crate) fn walk_all(
-    View { disk, shard, .. }: View<'_>,
-    ids: Vec<VolumeId>,
+/// Addresses under other ids, with the number of every block that the volume may inherit. It starts
+/// again if it does not pass the id of `after`.
+pub(crate) fn walk_inherited(
+    view: View<'_>,
+    volume: VolumeId,
     blocks: Range<u64>,
     after: Option<BlockAddr>,
-) -> impl Iterator<Item = Stored> {
-    let passed = ids.iter().position(|&id| after.is_some_and(|it| it.volume() == id));
-    ids.into_iter().skip(passed.unwrap_or(0)).flat_map(move |id| {
-        walk(disk, shard, id, blocks.clone(), after.filter(|it| it.volume() == id))
-    })
+) -> Box<dyn Iterator<Item = BlockAddr> + '_> {
+    let after_in = move |id| after.filter(|it| it.volume() == id);
+    let View { disk, volumes, shard, .. } = view;
+    // No record then proves a block empty, so each one counts.
+    if let Some(parent) = volumes.ancestors(volume).next()
+        && volumes.ancestors(volume).any(|it| view.lacks_cut(it.snapshot))
+    {
+        let size = volumes.blocks_of(parent.snapshot).or(volumes.blocks_of(volume)).unwrap_or(0);
+        let start = after_in(parent.snapshot).map_or(0, |it| it.block() + 1).max(blocks.start);
+        let all = blocks_in_shard(view, volumes.root_of(volume), start..blocks.end.min(size));
+        return Box::new(all.map(move |block| BlockAddr::new(parent.snapshot, block)));
+    }
+    let ids = view.forebears(volume);
+    let passed = ids.iter().position(|&id| after_in(id).is_some()).unwrap_or(0);
+    let walk_of = move |id| walk(disk, shard, id, blocks.clone(), after_in(id));
+    Box::new(ids.into_iter().skip(passed).flat_map(walk_of).map(|it| it.addr))
+}
+
+/// Those of `blocks` that lie in the shard, written or not.
+fn blocks_in_shard(
+    view: View<'_>,
+    root: VolumeId,
+    blocks: Range<u64>,
+) -> impl Iterator<Item = u64> {
+    let Range { start, end } = blocks;
+    let stripes = (start - start % STRIPE_BLOCKS..end).step_by(STRIPE_BLOCKS as usize);
+    stripes
+        .filter(move |&first| BlockAddr::new(root, first).shard(view.shard_count) == view.shard)
+        .flat_map(move |first| first.max(start)..end.min(first + STRIPE_BLOCKS))
 }
 
 /// The blocks in a range that a shard has a version of: region by region, and each in order.

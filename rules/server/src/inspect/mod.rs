@@ -5,5 +5,5 @@ pub(crate) mod queries;
 mod snapshots;
 mod volumes;
 
-pub(crate) use self::listing::{walk, walk_all};
+pub(crate) use self::listing::{walk, walk_inherited};
 pub(crate) use self::volumes::VolumeCounters;

@@ -153,6 +153,7 @@ impl Server {
         let led = self.shards.by_id.values().filter(|it| it.entry.primary == Some(host.me));
         ServerStatus {
             builds: Default::default(),
+            parents_without_cut: Since(self.parents_without_cut(io, &shards)),
             member: host.me,
             shard_count: host.shard_count as u32,
             volumes_revision: host.volumes.revision,

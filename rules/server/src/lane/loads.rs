@@ -222,7 +222,7 @@ impl Shard {
                 let is_final =
                     primary.log.is_open() && primary.log.is_current(cx, load.addr, load.version);
                 let bytes = match bytes {
-                    _ if load.addr == heir => Err(LoadFailure::NoCopy),
+                    _ if load.addr == heir => Err(LoadFailure::Lost),
                     Err(_) if !is_final => Err(LoadFailure::NoAnswer),
                     bytes => bytes,
                 };

@@ -46,8 +46,10 @@ pub(crate) type Wanted = (BlockAddr, Version);
 /// Why a load ended without bytes.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum LoadFailure {
-    /// Nobody who is in reach or in sync can read it.
-    NoCopy,
+    /// Every holder has refused it, or was declared lost.
+    Lost,
+    /// Nobody who is in reach or in sync can read it, but a holder that is away may.
+    HolderAway,
     /// Somebody has yet to say.
     NoAnswer,
 }
@@ -379,6 +381,8 @@ impl Search {
             has_copy && !may_answer && host.presence.is_given_up(id)
                 || !is_alone && host.has_stayed_away(entry.shard, id, cx.now)
         });
+        // Silence lists a block as lost, but however long it lasts, it proves nothing.
+        let is_proved = silent().all(|id| host.presence.servers.is_declared_lost(id));
         let flaw = cx.disk.condition(entry.shard, addr).flaw;
         // Only its bytes take a block off the list. A holder that falls silent has brought none.
         if let Some(flaw) = flaw.or(is_alone.then_some(Flaw::UNREADABLE))
@@ -391,6 +395,12 @@ impl Search {
         }
         // A holder that is down may yet second it.
         let may_be_seconded = has_copy && !is_lost;
-        if may_answer || may_be_seconded { LoadFailure::NoAnswer } else { LoadFailure::NoCopy }
+        if may_answer || may_be_seconded {
+            LoadFailure::NoAnswer
+        } else if is_proved {
+            LoadFailure::Lost
+        } else {
+            LoadFailure::HolderAway
+        }
     }
 }

@@ -41,6 +41,7 @@ impl ServerStatus {
         self.activity.add_lane(&lane.activity);
         self.lanes.extend(lane.lanes);
         self.builds.extend(lane.builds);
+        self.parents_without_cut.0.extend(lane.parents_without_cut.0);
         self.shards.extend(lane.shards);
         self.shards.sort_by_key(|it| it.entry.shard);
         self.nodes.extend(lane.nodes);

@@ -80,6 +80,8 @@ pub struct ServerStatus {
     pub nodes: Vec<NodeStatus>,
     /// Its own build, and those of its nodes that are older.
     pub builds: Builds,
+    /// The clones' parents whose cut a shard that it serves has lost.
+    pub parents_without_cut: Since<8, BTreeSet<VolumeId>>,
 }
 
 /// What a volume holds, and is asked.

@@ -129,8 +129,8 @@ impl Walk {
         while !self.is_done && progressed.elapsed() < ANSWER_TIMEOUT {
             let fold = Fold { shard, term, volumes_revision, snapshot, after: self.after };
             match link.ask(&Query::Fold(fold)) {
-                Ok(Answer::Folded(Folded::Working)) => thread::sleep(POLL),
-                Ok(Answer::Folded(Folded::Passed { last, has_left_some })) => {
+                Ok(Answer::Folded(Folded::Working, _)) => thread::sleep(POLL),
+                Ok(Answer::Folded(Folded::Passed { last, has_left_some }, _)) => {
                     let has_left_some = self.has_left_some || has_left_some;
                     *self = Self { after: last, has_left_some, is_done: last.is_none() };
                     progressed = Instant::now();

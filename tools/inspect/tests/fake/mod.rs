@@ -359,6 +359,7 @@ impl World {
             misses_coordinators: false,
             has_long_queue: false,
             has_timeouts: Default::default(),
+            parents_without_cut: Default::default(),
             unreached_partners: Vec::new(),
             is_suspect: false,
             is_rereading: false,

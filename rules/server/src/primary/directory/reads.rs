@@ -213,7 +213,7 @@ impl Directory {
         version: Version,
         why: LoadFailure,
     ) {
-        let is_final = why == LoadFailure::NoCopy && log.shows(cx, addr, version);
+        let is_final = why != LoadFailure::NoAnswer && log.shows(cx, addr, version);
         for reader in self.transits.take_readers(addr, version) {
             match is_final {
                 true => cx.reply(reader.caller, None, Reply::Failed(Failure::Corrupt)),

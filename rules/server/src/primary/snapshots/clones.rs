@@ -11,7 +11,7 @@ use onecopy_wire::{BlockAddr, Version, VolumeId};
 
 use super::{Refused, Stored, folds};
 use crate::inheritance::Whereabouts;
-use crate::inspect::walk_all;
+use crate::inspect::walk_inherited;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 
@@ -51,10 +51,9 @@ impl Primary {
         after: Option<BlockAddr>,
     ) -> Folded {
         let (view, blocks) = (cx.view(self.shard), 0..Snapshot::MAX_BLOCKS);
-        let page = walk_all(view, view.forebears(clone), blocks, after).take(folds::PAGE);
-        let page = Vec::from_iter(page);
-        let steps = page.iter().map(|it| self.flatten_block(cx, it.addr.within(clone)));
-        folds::progress(&page, steps)
+        let page = Vec::from_iter(walk_inherited(view, clone, blocks, after).take(folds::PAGE));
+        let steps = page.iter().map(|it| self.flatten_block(cx, it.within(clone)));
+        folds::progress(page.get(folds::PAGE - 1).copied(), steps)
     }
 
     /// Takes the block's next step. It succeeds once the block needs no parent.

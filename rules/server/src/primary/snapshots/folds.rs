@@ -27,21 +27,47 @@ enum Need {
     None,
 }
 
+/// How far the walk through an id has got. The primary keeps it, as it vouches for the whole walk.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Walk {
+    after: Option<BlockAddr>,
+    has_left_some: bool,
+}
+
 impl Primary {
-    /// `None` while it cannot.
+    /// `None` while it cannot. Tools that ask at the same time share one walk.
     pub fn fold(&mut self, cx: &mut Cx<'_>, fold: Fold) -> Option<Folded> {
-        let Fold { snapshot, after, .. } = fold;
         let volumes = &cx.host.volumes;
         let is_informed = fold.term <= self.log.term() && fold.volumes_revision <= volumes.revision;
         if !is_informed || !self.log.is_open() {
             return None;
-        } else if let Some(clone) = volumes.clone_with_base(snapshot) {
-            return Some(self.flatten(cx, clone, after));
-        } else if volumes.is_deleted(snapshot) {
+        } else if volumes.is_deleted(fold.snapshot) {
             return Some(Folded::Passed { last: None, has_left_some: false });
         }
+        let walk = self.snapshots.walks.get(&fold.snapshot).copied().unwrap_or_default();
+        let step = match volumes.clone_with_base(fold.snapshot) {
+            Some(clone) => self.flatten(cx, clone, walk.after),
+            None => self.fold_page(cx, fold.snapshot, walk.after)?,
+        };
+        let Folded::Passed { last, has_left_some } = step else { return Some(step) };
+        let (walks, has_left_some) =
+            (&mut self.snapshots.walks, has_left_some || walk.has_left_some);
+        if last.is_some() {
+            walks.insert(fold.snapshot, Walk { after: last, has_left_some });
+        } else {
+            walks.retain(|&id, _| id != fold.snapshot && !cx.host.volumes.is_deleted(id));
+        }
+        Some(Folded::Passed { last, has_left_some })
+    }
+
+    fn fold_page(
+        &mut self,
+        cx: &mut Cx<'_>,
+        snapshot: VolumeId,
+        after: Option<BlockAddr>,
+    ) -> Option<Folded> {
         // Any other id has blocks that somebody needs.
-        volumes.snapshot(snapshot).filter(|(_, it)| !it.is_live())?;
+        cx.host.volumes.snapshot(snapshot).filter(|(_, it)| !it.is_live())?;
         // The disk lists only what has committed.
         let is_its = |addr: BlockAddr| addr.volume() == snapshot;
         let mut loads = self.snapshots.loads.iter().filter(|(_, it)| it.is_for_fold);
@@ -50,7 +76,8 @@ impl Primary {
         }
         let blocks = walk(cx.disk, self.shard, snapshot, 0..Snapshot::MAX_BLOCKS, after);
         let page = Vec::from_iter(blocks.take(PAGE));
-        Some(progress(&page, page.iter().map(|&it| self.fold_block(cx, it))))
+        let last = page.get(PAGE - 1).map(|it| it.addr);
+        Some(progress(last, page.iter().map(|&it| self.fold_block(cx, it))))
     }
 
     /// Takes the block's next step. It succeeds once the block is not needed.
@@ -79,7 +106,7 @@ impl Primary {
     }
 
     fn need(&self, cx: &Cx<'_>, addr: BlockAddr) -> Need {
-        let Some(older) = since_next_older(cx, addr.volume()) else { return Need::None };
+        let Some(older) = since_next_older(cx, addr) else { return Need::None };
         let looked_at = if Guard::FoldSkipsShadowed.holds() { older } else { &older[..1] };
         match self.first_kept(cx, looked_at, addr.block()) {
             Some(earlier) if self.log.is_writing(earlier) => Need::Pending,
@@ -91,24 +118,24 @@ impl Primary {
     }
 }
 
-/// Takes the `steps` of a page's blocks.
+/// Takes the `steps` of a page's blocks. Only a full page has a `last`.
 pub(super) fn progress(
-    page: &[disk::Stored],
+    last: Option<BlockAddr>,
     steps: impl Iterator<Item = Result<(), Refused>>,
 ) -> Folded {
     let left = Vec::from_iter(steps.filter_map(Result::err));
     match left.contains(&Refused::ForNow) {
         true => Folded::Working,
-        false => Folded::Passed {
-            last: page.get(PAGE - 1).map(|it| it.addr),
-            has_left_some: !left.is_empty(),
-        },
+        false => Folded::Passed { last, has_left_some: !left.is_empty() },
     }
 }
 
-/// The last live snapshot before this one, and the deleted ones between the two.
-fn since_next_older<'a>(cx: &'a Cx<'_>, snapshot: VolumeId) -> Option<&'a [Snapshot]> {
+/// The last live snapshot before that of `addr`, and the deleted ones between the two. `None` if no
+/// older one is large enough to have the block.
+fn since_next_older<'a>(cx: &'a Cx<'_>, addr: BlockAddr) -> Option<&'a [Snapshot]> {
+    let snapshot = addr.volume();
     let all = cx.host.volumes.snapshots_of(cx.host.volumes.snapshot(snapshot)?.0.id);
     let before = &all[..all.partition_point(|it| it.id < snapshot)];
+    before.iter().find(|it| it.is_live() && addr.block() < it.blocks)?;
     Some(&before[before.iter().rposition(Snapshot::is_live)?..])
 }

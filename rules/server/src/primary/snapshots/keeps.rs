@@ -11,7 +11,7 @@ use super::{Own, Refused, Stored};
 use crate::admission::Place;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
-use crate::repair::search::Wanted;
+use crate::repair::search::{LoadFailure, Wanted};
 
 /// One that is in the log.
 pub(super) struct Keep {
@@ -49,15 +49,19 @@ impl Primary {
         write.map(|it| self.order_keep(cx, addr, it)).err().map(Refused::reply)
     }
 
-    /// The read for a held write has ended. Without a result, other holders have yet to answer.
+    /// The read for a held write has ended.
     pub(super) fn on_old_bytes(
         &mut self,
         cx: &mut Cx<'_>,
         addr: BlockAddr,
         (loaded, version): Wanted,
-        old: Option<Stored<'_>>,
+        old: Result<Stored<'_>, LoadFailure>,
     ) {
-        let old = old.filter(|it| !matches!(it, Stored::Lost) || self.is_past_hope(cx, loaded));
+        let old = match old {
+            Ok(old) => Some(old),
+            Err(LoadFailure::NoAnswer) => None,
+            Err(_) => self.is_past_hope(cx, loaded).then_some(Stored::Lost),
+        };
         let is_current = self.old_bytes(cx, addr).err() == Some(loaded)
             && cx.disk.version(self.shard, loaded) == version;
         let due = self.due_keep(cx, addr).filter(|_| is_current);
@@ -108,7 +112,7 @@ impl Primary {
         let (last, place) =
             (self.log.last_version(cx, addr), BlockAddr::new(newest.id, addr.block()));
         let is_due = last < cut
-            && all.iter().rev().any(|it| addr.block() < it.blocks)
+            && all.iter().rev().any(|it| it.is_live() && addr.block() < it.blocks)
             && self.log.last_version(cx, place) == Version::ZERO
             && (last != Version::ZERO || Guard::KeepOfUnwritten.holds())
             && Guard::KeepBeforeWrite.holds();

@@ -24,6 +24,7 @@ use onecopy_wire::{BlockAddr, Content, NodeId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
 use self::cuts::Hold;
+use self::folds::Walk;
 use self::keeps::Keep;
 use crate::disk::Intact;
 use crate::inheritance::Whereabouts;
@@ -42,6 +43,8 @@ pub(super) struct Snapshots {
     /// The latest of each of the volumes' blocks, until it has committed.
     keeps: FxHashMap<BlockAddr, Keep>,
     loads: FxHashMap<Wanted, Waiting>,
+    /// By the id of a deleted snapshot, or of a clone's base.
+    walks: FxHashMap<VolumeId, Walk>,
 }
 
 /// What a load is for.
@@ -85,11 +88,8 @@ impl Primary {
         let Load { addr, version, .. } = load;
         let Some(waiting) = self.snapshots.loads.remove(&(addr, version)) else { return };
         let found = match bytes {
-            Ok(content) => Some(Stored::of(content)),
-            Err(LoadFailure::NoCopy) if self.log.is_current(cx, addr, version) => {
-                Some(Stored::Lost)
-            }
-            Err(_) => None,
+            Err(_) if !self.log.is_current(cx, addr, version) => Err(LoadFailure::NoAnswer),
+            bytes => bytes.map(Stored::of),
         };
         for (caller, cut) in waiting.readers {
             reads::answer(cx, caller, cut, found);

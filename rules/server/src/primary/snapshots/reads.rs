@@ -8,6 +8,7 @@ use super::Stored;
 use crate::lane::disk_work::ZEROS;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
+use crate::repair::search::LoadFailure;
 use crate::sessions::Caller;
 
 impl Primary {
@@ -31,7 +32,7 @@ impl Primary {
         };
         // A keep need not have committed: its bytes are from before the cut, which has.
         let place = match self.in_memory(cx, source, self.log.last_version(cx, source)) {
-            Ok(found) => return answer(cx, caller, cut, Some(found)),
+            Ok(found) => return answer(cx, caller, cut, Ok(found)),
             Err(place) => place,
         };
         let readers = &mut self.load_for_snapshot(cx, place).readers;
@@ -70,12 +71,20 @@ impl Primary {
 }
 
 /// A block with bytes shows at the cut's version, wherever they have been moved to.
-pub(super) fn answer(cx: &mut Cx<'_>, caller: Caller, cut: Version, found: Option<Stored<'_>>) {
+pub(super) fn answer(
+    cx: &mut Cx<'_>,
+    caller: Caller,
+    cut: Version,
+    found: Result<Stored<'_>, LoadFailure>,
+) {
     let block = |version, content| Reply::Block { version, source: Source::Flash, content };
-    match found.filter(|_| !cx.net.is_behind(caller.sender.conn)) {
-        Some(Stored::Bytes(content)) => cx.reply(caller, None, block(cut, content)),
-        Some(Stored::Zeros) => cx.reply(caller, None, block(Version::ZERO, *ZEROS)),
-        Some(Stored::Lost) => cx.reply(caller, None, Reply::Failed(Failure::Corrupt)),
-        None => cx.turn_away(caller, Reply::Busy),
-    }
+    let reply = match found {
+        _ if cx.net.is_behind(caller.sender.conn) => return cx.turn_away(caller, Reply::Busy),
+        Ok(Stored::Bytes(content)) => block(cut, content),
+        Ok(Stored::Zeros) => block(Version::ZERO, *ZEROS),
+        Ok(Stored::Lost) | Err(LoadFailure::Lost) => Reply::Failed(Failure::Corrupt),
+        Err(LoadFailure::HolderAway) => Reply::Failed(Failure::HolderAway),
+        Err(LoadFailure::NoAnswer) => return cx.turn_away(caller, Reply::Busy),
+    };
+    cx.reply(caller, None, reply);
 }
