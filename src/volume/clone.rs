@@ -22,8 +22,8 @@ pub fn flatten(file: &ClusterFile, volume: &Volume) -> Result<Volume> {
         Flattening::Whole(flattened) => Ok(flattened),
         Flattening::Unfinished => bail!(
             "{name} still needs its snapshot, as a disk is full or some blocks that it inherits are \
-             lost; make room, or overwrite in {name} those that `onecopy lost-blocks` shows for its \
-             parent, and run `onecopy volume flatten {name}` again"
+             lost; make room, or overwrite in {name} those that `onecopy lost-blocks` shows for it \
+             or its parent, and run `onecopy volume flatten {name}` again"
         ),
     }
 }

@@ -12,13 +12,13 @@ use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use onecopy_auth::Holder;
-use onecopy_client::{Failure, Volume};
+use onecopy_client::{Error, Failure, Volume};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{ListError, Lister, Listing, Snapshots, Temporary};
 use onecopy_map_rules::check_open;
 use onecopy_wire::map;
 use onecopy_wire::snapshot::SnapshotState;
-use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ZERO_BLOCK};
+use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, VolumeId, ZERO_BLOCK};
 use roaring::RoaringTreemap;
 
 use super::backup::{self, Ending, Header};
@@ -43,6 +43,12 @@ pub struct Options {
     // needs the whole chain. Give it between full backups. See journal/increments.md.
     #[arg(long, value_name = "EARLIER_FILE", conflicts_with_all = ["raw", "fuzzy"])]
     since: Option<PathBuf>,
+    /// With --since, read only the two ends of that file. Damage between them goes unseen
+    // Saves reading the earlier file, which for a full backup takes as long as `verify-backup`. Off,
+    // as no increment of a damaged file can be imported. Give it if the file was just verified. See
+    // journal/bugs/3015-increments-on-a-damaged-base.md.
+    #[arg(long, requires = "since")]
+    trust_earlier: bool,
     /// Write the volume's bytes and nothing else, for other programs. Nothing shows damage to those
     // Gives what `qemu-img` and `dd` read. Off, as an import cannot check it. Use it to leave
     // onecopy, or to go back to 0.3.0. See journal/bugs/135-a-backup-proves-itself.md.
@@ -90,10 +96,20 @@ enum Image {
 }
 
 pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()> {
-    let earlier =
-        options.since.as_deref().map(|it| Source::open(it)?.into_earlier()).transpose()?;
+    let earlier = options
+        .since
+        .as_deref()
+        .map(|it| Source::open(it)?.into_earlier(options.trust_earlier))
+        .transpose()?;
     let volume = crate::block::open(file, &options.name)?;
     let out = Destination::open(&options.image, options.yes)?;
+    if let (Some(earlier), Destination::Stream(out)) = (&earlier, &out) {
+        ensure!(
+            !earlier.is_harmed_by(out.file())?,
+            "the increment would overwrite {}, or the backup before it; name another place",
+            earlier.name
+        );
+    }
     // Anything else may be standard output under another name.
     let may_print = matches!(out, Destination::NewFile(_));
     let exported = Export::new(options, (file, volume), earlier).and_then(|it| it.run(file, out));
@@ -175,7 +191,7 @@ impl<'a> Export<'a> {
         });
         let mut image = Image::new(out, header.clone()).context(CANNOT_WRITE)?;
         let unchanged = before.as_ref().filter(|_| !self.options.fuzzy);
-        self.copy(&record, (wanted, unchanged), &mut image)?;
+        self.copy(file, &record, (wanted, unchanged), &mut image)?;
         if let Some(before) = unchanged {
             ensure!(before.is_same_as(&lister.list(id, EVERY_BLOCK)?), self.changed());
         }
@@ -227,6 +243,7 @@ impl<'a> Export<'a> {
     /// It fails if a block is newer than in the listing that must stay `unchanged`.
     fn copy(
         &mut self,
+        file: &ClusterFile,
         record: &map::Volume,
         (wanted, unchanged): (&RoaringTreemap, Option<&Listing>),
         image: &mut Image,
@@ -235,7 +252,7 @@ impl<'a> Export<'a> {
         for batch in chunks(wanted.iter().take_while(|&it| it < record.blocks), BATCH) {
             for (block, page) in scan(&self.volume, &batch)? {
                 let Some(page) = page else {
-                    self.note_lost(block)?;
+                    self.note_lost(file, block)?;
                     image.put_lost(block).context(CANNOT_WRITE)?;
                     continue;
                 };
@@ -257,7 +274,11 @@ impl<'a> Export<'a> {
         Ok(())
     }
 
-    fn note_lost(&mut self, block: u64) -> Result<()> {
+    fn note_lost(&mut self, file: &ClusterFile, block: u64) -> Result<()> {
+        // Only a snapshot's read tells a loss from an absence.
+        if !self.volume.is_snapshot() && may_have_other_holder(file, self.volume.id(), block)? {
+            return Err(Error::Failed { block, cause: Failure::HolderAway }.into());
+        }
         ensure!(
             self.options.salvage,
             "block {block} is damaged on every disk in service; see `onecopy status`, \
@@ -280,6 +301,16 @@ impl<'a> Export<'a> {
         let why = self.temporary.as_ref().err().expect("a snapshot would not have this problem");
         format!("{problem} (the export took no snapshot: {why})")
     }
+}
+
+/// Whether a server outside the shard's in-sync set may have the block, and was not declared lost.
+fn may_have_other_holder(file: &ClusterFile, volume: VolumeId, block: u64) -> Result<bool> {
+    let map = Control::new(file).with_timeout(PRIMARY_TIMEOUT).map()?;
+    let shard = map.volumes.shard_of(BlockAddr::new(volume, block), map.shards.len());
+    let entry = &map.shards[shard.0 as usize];
+    let absent = entry.former.iter().filter(|&id| map.servers.standing(id).is_given_up());
+    let mut others = entry.home.into_iter().chain(absent).filter(|&id| !entry.has_in_sync(id));
+    Ok(others.any(|id| !map.servers.is_declared_lost(id)))
 }
 
 impl Image {

@@ -173,6 +173,11 @@ pub enum Command {
         image: PathBuf,
         /// That backup's increments, oldest first
         increments: Vec<PathBuf>,
+        /// Check one increment without the backups before it, which an import needs too
+        // Saves reading the chain. Off, as it passes when nothing can be restored. Give it to check
+        // a copy of one file. See journal/bugs/3513-an-increment-passed-without-its-base.md.
+        #[arg(long, conflicts_with = "increments")]
+        alone: bool,
     },
     /// Keep a replica of a volume in another cluster. Each round sends only the changes
     Replicate(replicate::Options),
@@ -225,8 +230,8 @@ impl CompressionFlags {
 }
 
 pub fn run(command: Command, global: &Global) -> Result<()> {
-    if let Command::VerifyBackup { image, increments } = &command {
-        return verify::run(image, increments, global);
+    if let Command::VerifyBackup { image, increments, alone } = &command {
+        return verify::run(image, increments, *alone, global);
     }
     let file = global.cluster_file()?;
     let control = Control::new(&file);

@@ -1,17 +1,19 @@
 //! The file, pipe or device that a backup or a raw image is read from.
 
-use std::fs::{File, Metadata};
+use std::fs::{self, File, Metadata};
 use std::io::{self, BufReader, Chain, Cursor, IsTerminal, Read};
 use std::iter;
 use std::os::fd::AsFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use onecopy_wire::rewrite::Base;
 use roaring::RoaringTreemap;
+use rustix::fs::{major, minor};
 
 use super::backup::{self, Ending, Header, MAGIC};
+use super::destination::link_to;
 
 /// More than any export writes at once.
 const LONGEST_RECORD: usize = 8 << 20;
@@ -22,10 +24,34 @@ pub type Backups = backup::Chain<Input>;
 /// The backup that an increment follows.
 pub struct Earlier {
     pub name: String,
+    opened: Metadata,
     pub id: String,
     pub header: Header,
     pub moment: Base,
     pub lost_blocks: RoaringTreemap,
+}
+
+impl Earlier {
+    /// Whether writing to `out` would destroy it, or the backup that it follows.
+    pub fn is_harmed_by(&self, out: &File) -> io::Result<bool> {
+        let (own, target) = (&self.opened, out.metadata()?);
+        if !target.file_type().is_block_device() {
+            let is_same_tape = target.file_type().is_char_device() && own.rdev() == target.rdev();
+            return Ok(is_same_tape || (own.dev(), own.ino()) == (target.dev(), target.ino()));
+        }
+        // Only the contents tell if it was read through a pipe, or by another device's number.
+        let there = Source::open(&link_to(out)).and_then(Source::into_backup).map(|it| it.id());
+        let is_needed = |id| id == self.id || Some(id) == self.header.base;
+        let device = if own.file_type().is_block_device() { own.rdev() } else { own.dev() };
+        Ok(do_overlap(device, target.rdev()) || there.is_ok_and(is_needed))
+    }
+}
+
+/// Whether two block devices are the same, or a disk and its partition.
+fn do_overlap(one: u64, other: u64) -> bool {
+    let place = |it| fs::canonicalize(format!("/sys/dev/block/{}:{}", major(it), minor(it))).ok();
+    let places = place(one).zip(place(other));
+    one == other || places.is_some_and(|(a, b)| a.starts_with(&b) || b.starts_with(&a))
 }
 
 pub struct Source {
@@ -84,12 +110,13 @@ impl Source {
         backup::Chain::new(sources.map(named).collect::<Result<_>>()?)
     }
 
-    /// What an increment of it needs. Of a file, it reads only the two ends.
-    pub fn into_earlier(self) -> Result<Earlier> {
-        let is_file = self.is_named && self.opened.is_file();
+    /// What an increment of it needs. Of a file that `is_trusted`, it reads only the two ends.
+    pub fn into_earlier(self, is_trusted: bool) -> Result<Earlier> {
+        let (may_skip, opened) =
+            (is_trusted && self.is_named && self.opened.is_file(), self.opened.clone());
         let (name, file) = (self.name.clone(), self.input.get_ref().try_clone()?);
         let mut backup = self.into_backup()?;
-        if is_file {
+        if may_skip {
             backup.skip_data(&file)?;
         }
         while backup.next_batch().with_context(|| format!("in {name}"))?.is_some() {}
@@ -98,7 +125,7 @@ impl Source {
         let moment = moment.with_context(|| {
             format!("{name} was not made from a sound snapshot, so nothing can follow it; make a full backup")
         })?;
-        Ok(Earlier { name, id, header, moment, lost_blocks })
+        Ok(Earlier { name, opened, id, header, moment, lost_blocks })
     }
 
     fn into_backup(self) -> Result<backup::Reader<Input>> {

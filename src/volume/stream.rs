@@ -41,6 +41,10 @@ impl Stream {
         Ok(Self { out, kind, appending, unsent: Vec::new(), length: 0, has_begun: false })
     }
 
+    pub fn file(&self) -> &File {
+        &self.out
+    }
+
     /// Makes the image whole and durable.
     pub fn finish(self) -> io::Result<()> {
         self.finish_with(write_file_marks)

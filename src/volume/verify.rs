@@ -21,9 +21,9 @@ struct Verified {
     lost_blocks: Vec<u64>,
 }
 
-pub fn run(path: &Path, increments: &[PathBuf], global: &Global) -> Result<()> {
+pub fn run(path: &Path, increments: &[PathBuf], is_alone: bool, global: &Global) -> Result<()> {
     let mut backup = Source::open(path)?.into_backups(increments)?;
-    if !increments.is_empty() {
+    if !is_alone {
         backup.ensure_full()?;
     }
     let header = backup.header().clone();

@@ -7,7 +7,6 @@ use std::thread;
 use onecopy_chaos::Cli;
 use onecopy_chaos::mixed::Chain;
 use onecopy_cluster::Control;
-use onecopy_map_rules::SnapshotEdit;
 
 use crate::common::{StopOnDrop, TestCluster, eventually, server};
 use crate::{BLOCKS, expect, filled, listed, ready};
@@ -72,9 +71,7 @@ fn a_snapshot_whose_command_was_killed_is_never_read_and_gives_way_to_the_next()
     let (cluster, _) = filled(2);
     cluster.onecopy("snapshot create db@a").ok();
     let control = Control::new(cluster.file());
-    control
-        .edit_snapshots(&control.volume("db").unwrap(), SnapshotEdit::Begin("b".into()))
-        .unwrap();
+    control.begin_snapshots(&[(control.volume("db").unwrap(), "b".into())]).unwrap();
     assert_eq!(listed(&cluster)[1].1, "unfinished");
     cluster.onecopy("read db@b 0").fails("there is no snapshot");
     cluster.onecopy("snapshot create db@b").ok();

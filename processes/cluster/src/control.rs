@@ -13,6 +13,7 @@ use onecopy_map_rules::{
 use onecopy_os::random;
 use onecopy_os::sync::Mutex;
 use onecopy_protocol::timing::LEASE;
+use onecopy_wire::inspect::CUT_TOGETHER;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, ShardId};
@@ -270,7 +271,7 @@ impl Control {
             thread::sleep(MAX_BACKOFF.mul_f64(random::fraction()));
             let before = std::mem::replace(&mut basis, self.basis(like, deadline)?);
             // The order may have applied unseen, and its receipt be gone by now.
-            if basis.abs_diff(before) >= RECEIPTS as u64 {
+            if basis.abs_diff(before) > (RECEIPTS - CUT_TOGETHER) as u64 {
                 return Err(
                     ControlError::Unavailable("the order's outcome is unknown".into()).into()
                 );

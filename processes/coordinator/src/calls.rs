@@ -16,7 +16,7 @@ use crate::framed::{Ended, Framed, unless_displaced};
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::permits::Permit;
-use crate::{builds, bundles, deciding, floors, signs_of_life, succession, tunnels};
+use crate::{builds, bundles, deciding, floors, folds, signs_of_life, succession, tunnels};
 
 const OWN_CONNECTION: &str = "it needs its own connection";
 
@@ -141,12 +141,20 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
             node.readers.note(snapshot, node.uptime());
             read(node, |_| Answer::StillReading).await
         }
+        Call::Folded(id, proofs) => {
+            node.confirm().await?;
+            folds::note(node, id, proofs);
+            Ok(Answer::Folded)
+        }
         Call::HighestId => read(node, |ledger| Answer::HighestId(ledger.highest_id)).await,
         Call::Tunnel(_) | Call::Gather => Err(OWN_CONNECTION.into()),
         Call::ChangeVoters(next) => succession::change(node, next).await,
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {
+            if let Err(refusal) = folds::check(node, &order.action) {
+                return Ok(Answer::Executed(Err(refusal)));
+            }
             // The tool then looks again, and says who runs.
             if !signs_of_life::mute(node, &order).await? {
                 return Ok(Answer::Executed(Err(Refusal::Stale)));

@@ -22,6 +22,7 @@ mod echoes;
 mod error;
 mod expiries;
 mod floors;
+mod folds;
 mod founders;
 mod framed;
 #[cfg(not(test))]

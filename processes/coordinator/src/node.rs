@@ -28,6 +28,7 @@ use crate::consensus::{self, LEADER_SILENCE, PEER_TIMEOUT, Raft, Types};
 use crate::deciding::Proposals;
 use crate::echoes::{self, Echoes};
 use crate::expiries::Expiries;
+use crate::folds::Folds;
 use crate::image::Image;
 use crate::ledger::Applied;
 use crate::lineage::Lineage;
@@ -80,6 +81,7 @@ pub struct Node {
     pub judge: Mutex<Judge>,
     pub disks: Disks,
     pub readers: Readers,
+    pub folds: Folds,
     born: tokio::time::Instant,
     pub round_trips: RoundTrips,
     /// When it last passed the lead on for its slow links.
@@ -145,6 +147,7 @@ impl Node {
             judge: Mutex::default(),
             disks: Disks::default(),
             readers: Readers::default(),
+            folds: Folds::default(),
             born: tokio::time::Instant::now(),
             round_trips: RoundTrips::default(),
             resigned: Mutex::default(),

@@ -5,7 +5,9 @@ use onecopy_access_log::Deed;
 use onecopy_auth::{AuthError, Holder, Right};
 use onecopy_cluster::messages::{Call, Purpose};
 use onecopy_map_rules::runs::Run;
-use onecopy_map_rules::{Action, Order, RewriteEdit, SnapshotEdit, VolumeEdit, check_volume_name};
+use onecopy_map_rules::{
+    Action, Order, RewriteEdit, SnapshotEdit, VolumeEdit, VolumeRef, check_volume_name,
+};
 use onecopy_wire::map::{Change, ClusterMap, Proposal, Share};
 use onecopy_wire::{BLOCK_SIZE, ServerId};
 
@@ -54,6 +56,8 @@ impl<'a> Demand<'a> {
             }
             Call::Refuse(serial) => ((ADMINISTER, Deed::new("refuse").with(serial)), true),
             Call::Builds => ((Tool(Right::Watch), Deed::new("inspect")), false),
+            Call::StillReading(id) => ((OPERATE, Deed::new("keep-snapshot").with(id)), false),
+            Call::Folded(id, _) => ((OPERATE, Deed::new("fold-snapshot").with(id)), false),
             Call::Gather => ((Servers, Deed::new("gather")), false),
             Call::Open(name) => ((Reader(name), Deed::new("open").on(name)), false),
             Call::Status
@@ -65,7 +69,6 @@ impl<'a> Demand<'a> {
             | Call::Tunnel(_)
             | Call::Ahead
             | Call::Mark(_)
-            | Call::StillReading(_)
             | Call::OutdatedClients(_) => return None,
         };
         Some(Self { need, deed, is_command })
@@ -111,6 +114,12 @@ fn of_action(action: &Action) -> (Need<'_>, Deed) {
         Action::Snapshot { volume, edit } => {
             let (need, deed) = of_snapshot_edit(edit);
             (need, deed.on(&volume.name))
+        }
+        Action::BeginSnapshots(group) => {
+            (OPERATE, of_group("begin-snapshot", group, String::clone))
+        }
+        Action::NameSnapshots(group) => {
+            (OPERATE, of_group("finish-snapshot", group, |id| format!("id {id}")))
         }
         Action::Rewrite { volume, edit, .. } => (ADMINISTER, of_rewrite(edit).on(&volume.name)),
         // Whoever has a credential for the new name can then read the snapshot.
@@ -192,6 +201,13 @@ fn of_rewrite(edit: &RewriteEdit) -> Deed {
             Deed::new("finish-replication").with(format_args!("id {id}"))
         }
     }
+}
+
+/// The line is the first volume's, and names the others.
+fn of_group<T>(action: &'static str, group: &[(VolumeRef, T)], detail: fn(&T) -> String) -> Deed {
+    let Some(((volume, first), others)) = group.split_first() else { return Deed::new(action) };
+    let others = others.iter().map(|(of, it)| format!(", {} of {}", detail(it), of.name));
+    Deed::new(action).on(&volume.name).with(detail(first) + &String::from_iter(others))
 }
 
 fn size(blocks: u64) -> String {

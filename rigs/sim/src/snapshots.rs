@@ -84,16 +84,15 @@ impl Sim {
 
     /// Lists snapshots as being taken. [`Self::take_step`] goes on from there.
     pub fn begin_snapshots(&mut self, volumes: &[VolumeId]) -> Verdict<Vec<VolumeId>> {
-        let mut ids = Vec::new();
         for &volume in volumes {
-            let (all, before) =
-                (self.map().volumes.snapshots_of(volume), self.map().volumes.last_id);
-            if let Some(left) = all.last().map(|it| it.id) {
+            if let Some(left) = self.map().volumes.snapshots_of(volume).last().map(|it| it.id) {
                 self.edit_snapshots(volume, SnapshotEdit::GiveUp(left))?;
             }
-            self.edit_snapshots(volume, SnapshotEdit::Begin(format!("after-{before}")))?;
-            ids.extend(Some(self.map().volumes.last_id).filter(|&it| it > before));
         }
+        let before = self.map().volumes.last_id;
+        let group = volumes.iter().map(|&it| (reference(it), format!("after-{before}")));
+        self.order_for_snapshots(Action::BeginSnapshots(group.collect()))?;
+        let ids = Vec::from_iter((before.0 + 1..=self.map().volumes.last_id.0).map(VolumeId));
         let (began, (cutting, unasked, rows)) = (self.now(), Default::default());
         let taking = Taking { ids: ids.clone(), began, cutting, unasked, rows };
         self.operators.taking = (!ids.is_empty()).then_some(taking);
@@ -125,16 +124,22 @@ impl Sim {
             return Ok(());
         }
         let (rows, random) = (std::mem::take(&mut taking.rows), self.world.dice.any());
-        let edit = match taking.cutting.on_answers(&self.map().shards, &rows, random) {
+        match taking.cutting.on_answers(&self.map().shards, &rows, random) {
             Progress::Next | Progress::Awaits(_) if self.now() - taking.began < PATIENCE => {
                 self.operators.taking = Some(taking);
                 return Ok(());
             }
-            Progress::Done => SnapshotEdit::Name,
-            _ => SnapshotEdit::Delete,
-        };
+            Progress::Done => {
+                let volumes = &self.map().volumes;
+                let member = |&id| Some((reference(volumes.origin(id)?.id), id));
+                if let Some(group) = taking.ids.iter().map(member).collect() {
+                    self.order_for_snapshots(Action::NameSnapshots(group))?;
+                }
+            }
+            _ => {}
+        }
         for &id in &taking.ids {
-            self.edit_snapshot(id, edit(id))?;
+            self.edit_snapshot(id, SnapshotEdit::GiveUp(id))?;
         }
         taking.ids.retain(|&id| self.map().volumes.blocks_of(id).is_some());
         self.check_changes()?;
@@ -347,10 +352,17 @@ impl Sim {
     }
 
     fn edit_snapshots(&mut self, volume: VolumeId, edit: SnapshotEdit) -> Verdict {
-        let volume = VolumeRef { id: volume, name: format!("v{volume}") };
-        self.world.trace(Host::Coordinators, format_args!("ORDER {edit:?} of {}", volume.name));
-        self.order(Action::Snapshot { volume, edit })?;
+        self.order_for_snapshots(Action::Snapshot { volume: reference(volume), edit })
+    }
+
+    fn order_for_snapshots(&mut self, action: Action) -> Verdict {
+        self.world.trace(Host::Coordinators, format_args!("ORDER {action:?}"));
+        self.order(action)?;
         self.world.catch_watchers_up();
         Ok(())
     }
+}
+
+fn reference(id: VolumeId) -> VolumeRef {
+    VolumeRef { id, name: format!("v{id}") }
 }

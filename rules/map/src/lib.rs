@@ -195,6 +195,8 @@ impl MapState {
             | Action::Volume { .. }
             | Action::Clone { .. }
             | Action::Rewrite { .. }
+            | Action::BeginSnapshots(_)
+            | Action::NameSnapshots(_)
             | Action::Snapshot { .. } => self.map.volumes.revision,
             Action::DeclareLost { server, .. } | Action::AcceptLoss { server, .. } => {
                 let homed = self.map.shards.iter().filter(|entry| entry.home.contains(server));
@@ -209,20 +211,22 @@ impl MapState {
     /// Whether the receipts show that every change since the order's basis was to a volume of another name.
     /// The order would have one, had it been carried out, as has each revision but that of a loss.
     fn has_left_volume_alone(&self, order: &Order) -> bool {
-        let (Action::Volume { volume: VolumeRef { name, .. }, .. }
-        | Action::Snapshot { volume: VolumeRef { name, .. }, .. }
-        | Action::Rewrite { volume: VolumeRef { name, .. }, .. }
-        | Action::Clone { name, .. }
-        | Action::CreateVolume { name, .. }
-        | Action::CreateCompressedVolume { name, .. }) = &order.action
-        else {
-            return false;
+        let names = match &order.action {
+            Action::Volume { volume: VolumeRef { name, .. }, .. }
+            | Action::Snapshot { volume: VolumeRef { name, .. }, .. }
+            | Action::Rewrite { volume: VolumeRef { name, .. }, .. }
+            | Action::Clone { name, .. }
+            | Action::CreateVolume { name, .. }
+            | Action::CreateCompressedVolume { name, .. } => vec![name],
+            Action::BeginSnapshots(group) => group.iter().map(|it| &it.0.name).collect(),
+            Action::NameSnapshots(group) => group.iter().map(|it| &it.0.name).collect(),
+            _ => return false,
         };
         let changed = self.receipts.iter().rev().filter_map(|(_, outcome)| match outcome {
             Outcome::Volume(it) => Some(&it.name),
             _ => None,
         });
-        let others = changed.take_while(|&it| it != name).count() as u64;
+        let others = changed.take_while(|it| !names.contains(it)).count() as u64;
         self.map.volumes.revision.checked_sub(order.basis).is_some_and(|since| since <= others)
     }
 
@@ -259,9 +263,17 @@ impl MapState {
                 Outcome::Volume(volume)
             }
             Action::Snapshot { ref volume, ref edit } => {
-                let volume = self.edit_snapshots(volume, edit, unix_seconds)?;
+                let volume = self.order_snapshot(volume, edit, unix_seconds)?;
                 update.volumes = Some(self.map.volumes.clone());
                 Outcome::Volume(volume)
+            }
+            Action::BeginSnapshots(ref group) => {
+                let begun = self.begin_snapshots(group, unix_seconds)?;
+                return Ok(self.end_group(order, begun));
+            }
+            Action::NameSnapshots(ref group) => {
+                let named = self.name_snapshots(group, unix_seconds)?;
+                return Ok(self.end_group(order, named));
             }
             Action::Rewrite { ref volume, node, ref edit } => {
                 let volume = self.edit_rewrite(volume, node, edit)?;
@@ -294,10 +306,23 @@ impl MapState {
                 Outcome::Finalized
             }
         };
-        if self.receipts.len() == RECEIPTS {
-            self.receipts.pop_front();
-        }
-        self.receipts.push_back((order.id, outcome.clone()));
+        self.keep_receipt(order, outcome.clone());
         Ok((outcome, update))
+    }
+
+    /// Each volume of a group has taken a revision, so each has a receipt. The first is the outcome.
+    fn end_group(&mut self, order: &Order, group: Vec<Volume>) -> (Outcome, MapUpdate) {
+        let first = Outcome::Volume(group[0].clone());
+        group.into_iter().for_each(|it| self.keep_receipt(order, Outcome::Volume(it)));
+        (first, MapUpdate { volumes: Some(self.map.volumes.clone()), ..MapUpdate::default() })
+    }
+
+    fn keep_receipt(&mut self, order: &Order, outcome: Outcome) {
+        self.receipts.push_back((order.id, outcome));
+        if self.receipts.len() > RECEIPTS {
+            // A group's go together, as only its first may answer a repeat.
+            let oldest = self.receipts[0].0;
+            self.receipts.retain(|(id, _)| *id != oldest);
+        }
     }
 }

@@ -90,6 +90,12 @@ pub enum Action {
         /// What to call the new volume.
         name: String,
     },
+    /// Lists a snapshot of each volume, under the name beside it, as being taken. They get
+    /// consecutive ids, and the outcome has the first in place of its volume's. Since version 8.
+    BeginSnapshots(Vec<(VolumeRef, String)>),
+    /// Every shard has committed the cuts of these, in the term that held the writes for them. All
+    /// are named, or none. Since version 8.
+    NameSnapshots(Vec<(VolumeRef, VolumeId)>),
 }
 
 /// An action that applies at most once, however often it is sent.

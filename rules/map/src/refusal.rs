@@ -1,6 +1,6 @@
 //! The reasons for which the map turns an order down.
 
-use onecopy_wire::ServerId;
+use onecopy_wire::{ServerId, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::upgrade::{Holdout, describe};
@@ -140,4 +140,15 @@ pub enum Refusal {
          once every shard has its mirror and none is moving, run `onecopy volume flatten {0}` again"
     )]
     FlattenUnmirrored(String),
+    /// Since version 8.
+    #[error(
+        "a command of release 0.6.0 cannot do this safely; use the release that the cluster runs"
+    )]
+    ToolTooOld,
+    /// Since version 8.
+    #[error("the primary of shard {0} has yet to vouch that its blocks were moved; try again")]
+    Unfolded(ShardId),
+    /// Since version 8.
+    #[error("one moment takes a snapshot of 1 to 64 volumes")]
+    BadGroup,
 }

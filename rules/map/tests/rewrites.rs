@@ -90,9 +90,9 @@ impl Cluster {
     }
 
     fn take(&mut self, name: &str) -> Result<VolumeId, Refusal> {
-        self.snapshot(SnapshotEdit::Begin(name.into()))?;
+        self.order(Action::BeginSnapshots(vec![(volume(), name.into())]))?;
         let id = self.volumes().last_id;
-        self.snapshot(SnapshotEdit::Name(id)).map(|()| id)
+        self.order(Action::NameSnapshots(vec![(volume(), id)])).map(|()| id)
     }
 
     fn promote(&mut self, node: NodeId) {
@@ -128,9 +128,9 @@ fn only_the_last_rollback_opens_it_and_leaves_no_outdated_clients() {
 fn a_snapshot_that_is_being_taken_is_given_up_when_the_volume_closes() {
     let mut it = Cluster::new(false);
     let earlier = it.take("a").unwrap();
-    it.snapshot(SnapshotEdit::Begin("b".into())).unwrap();
+    it.order(Action::BeginSnapshots(vec![(volume(), "b".into())])).unwrap();
     it.attach(TOOL).and_then(|()| it.step(TOOL, RewriteEdit::RollBack(earlier))).unwrap();
-    assert!(it.snapshot(SnapshotEdit::Name(it.volumes().last_id)).is_err());
+    assert!(it.order(Action::NameSnapshots(vec![(volume(), it.volumes().last_id)])).is_err());
 }
 
 #[test]

@@ -1,8 +1,8 @@
 //! A snapshot's life in the map, and the steps by which a tool cuts one.
 
 use onecopy_map_rules::{
-    Action, Cutting, MAX_ANCESTORS, MapState, Order, Progress, Refusal, SnapshotEdit, VolumeEdit,
-    VolumeRef, initial_map, stored,
+    Action, Cutting, MAX_ANCESTORS, MapState, Order, Outcome, Progress, Refusal, SnapshotEdit,
+    VolumeEdit, VolumeRef, initial_map, stored,
 };
 use onecopy_wire::clones::Cloned;
 use onecopy_wire::frame::PREFIX;
@@ -38,11 +38,16 @@ fn edit(state: &mut MapState, edit: SnapshotEdit) -> Result<(), Refusal> {
 }
 
 fn begin(state: &mut MapState, name: &str) -> Result<VolumeId, Refusal> {
-    edit(state, SnapshotEdit::Begin(name.into())).map(|()| state.map().volumes.last_id)
+    order(state, Action::BeginSnapshots(vec![(volume(), name.into())]))?;
+    Ok(state.map().volumes.last_id)
+}
+
+fn finish(state: &mut MapState, id: VolumeId) -> Result<(), Refusal> {
+    order(state, Action::NameSnapshots(vec![(volume(), id)]))
 }
 
 fn take(state: &mut MapState, name: &str) -> Result<VolumeId, Refusal> {
-    begin(state, name).and_then(|id| edit(state, SnapshotEdit::Name(id)).map(|()| id))
+    begin(state, name).and_then(|id| finish(state, id).map(|()| id))
 }
 
 fn states(state: &MapState) -> Vec<SnapshotState> {
@@ -55,13 +60,49 @@ fn none_is_taken_before_the_upgrade_is_finalized() {
 }
 
 #[test]
+fn the_orders_of_version_7_last_only_until_the_finalize() {
+    let mut state = with_volume(ClusterVersion(7));
+    edit(&mut state, SnapshotEdit::Begin("old".into())).unwrap();
+    edit(&mut state, SnapshotEdit::Name(VolumeId(2))).unwrap();
+    take(&mut state, "new").unwrap();
+    let mut state = with_volume(ClusterVersion(8));
+    assert_eq!(edit(&mut state, SnapshotEdit::Begin("old".into())), Err(Refusal::ToolTooOld));
+}
+
+#[test]
+fn a_group_is_begun_and_named_whole_or_not_at_all() {
+    let mut state = with_volume(ClusterVersion::NEWEST);
+    order(&mut state, Action::CreateVolume { name: "w".into(), blocks: 8, importing: false })
+        .unwrap();
+    let other = VolumeRef { id: VolumeId(2), name: "w".into() };
+    let group = Action::BeginSnapshots(vec![(other.clone(), "a".into()), (volume(), "a".into())]);
+    let first = begin(&mut state, "first").unwrap();
+    assert_eq!(order(&mut state, group.clone()), Err(Refusal::SnapshotUnderWay("v".into())));
+    assert!(state.map().volumes.snapshots_of(other.id).is_empty());
+    edit(&mut state, SnapshotEdit::GiveUp(first)).unwrap();
+
+    let sent = Order { id: 99, basis: state.basis(&group), action: group };
+    let [once, again] = [(); 2].map(|()| state.execute(&sent, 0).unwrap().0);
+    assert!(once == again && matches!(once, Outcome::Volume(it) if it.id == VolumeId(4)));
+    let late = Action::Volume { volume: volume(), edit: VolumeEdit::VictimCache(false) };
+    let late = Order { id: 100, action: late, ..sent };
+    assert_eq!(state.execute(&late, 0).err(), Some(Refusal::Stale));
+
+    edit(&mut state, SnapshotEdit::GiveUp(VolumeId(5))).unwrap();
+    let name = Action::NameSnapshots(vec![(other.clone(), VolumeId(4)), (volume(), VolumeId(5))]);
+    assert_eq!(order(&mut state, name), Err(Refusal::SnapshotGivenUp("v".into())));
+    assert_eq!(state.map().volumes.snapshots_of(other.id)[0].state, SnapshotState::Taking);
+    assert_eq!(order(&mut state, Action::BeginSnapshots(Vec::new())), Err(Refusal::BadGroup));
+}
+
+#[test]
 fn a_resize_gives_up_the_one_that_is_being_taken() {
     let mut state = with_volume(ClusterVersion::NEWEST);
     take(&mut state, "a").unwrap();
     let id = begin(&mut state, "b").unwrap();
     assert_eq!(begin(&mut state, "c"), Err(Refusal::SnapshotUnderWay("v".into())));
     order(&mut state, Action::Volume { volume: volume(), edit: VolumeEdit::Resize(9) }).unwrap();
-    assert_eq!(edit(&mut state, SnapshotEdit::Name(id)), Err(Refusal::SnapshotGivenUp("v".into())));
+    assert_eq!(finish(&mut state, id), Err(Refusal::SnapshotGivenUp("v".into())));
     assert_eq!(states(&state), [SnapshotState::Named, SnapshotState::Deleted]);
 }
 
@@ -156,9 +197,8 @@ fn a_chain_of_clones_ends_with_a_refusal_that_a_flatten_lifts() {
     for depth in 0..MAX_ANCESTORS {
         last = clone_of(&mut state, snapshot, &format!("c{depth}")).unwrap();
         snapshot = VolumeId(state.map().volumes.last_id.0 + 1);
-        for edit in [SnapshotEdit::Begin("s".into()), SnapshotEdit::Name(snapshot)] {
-            order(&mut state, Action::Snapshot { volume: last.clone(), edit }).unwrap();
-        }
+        order(&mut state, Action::BeginSnapshots(vec![(last.clone(), "s".into())])).unwrap();
+        order(&mut state, Action::NameSnapshots(vec![(last.clone(), snapshot)])).unwrap();
     }
     let refusal = Err(Refusal::TooManyAncestors(last.name.clone()));
     assert_eq!(clone_of(&mut state, snapshot, "deep"), refusal);

@@ -7,11 +7,12 @@ use onecopy_map_rules::{
 use onecopy_os::random;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{Share, Volume, Volumes};
+use onecopy_wire::proof::FoldProof;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, VolumeId};
 
 use super::{Control, ControlError, wrong_answer};
-use crate::messages::{Answer, Call, MapMark};
+use crate::messages::{Answer, Call, MAX_FOLD_PROOFS, MapMark};
 
 impl Control {
     /// Every volume.
@@ -213,6 +214,29 @@ impl Control {
         edit: SnapshotEdit,
     ) -> Result<Volume, ControlError> {
         as_volume(self.order(Action::Snapshot { volume: volume.into(), edit })?)
+    }
+
+    /// See [`Action::BeginSnapshots`]. Gives the id of each.
+    pub fn begin_snapshots(
+        &self,
+        group: &[(Volume, String)],
+    ) -> Result<Vec<VolumeId>, ControlError> {
+        let members = group.iter().map(|(volume, name)| (volume.into(), name.clone()));
+        let first = as_volume(self.order(Action::BeginSnapshots(members.collect()))?)?.id;
+        Ok((first.0..).take(group.len()).map(VolumeId).collect())
+    }
+
+    /// See [`Action::NameSnapshots`].
+    pub fn name_snapshots(&self, group: Vec<(VolumeRef, VolumeId)>) -> Result<(), ControlError> {
+        self.order(Action::NameSnapshots(group)).map(drop)
+    }
+
+    /// See [`Call::Folded`].
+    pub fn show_folded(&self, id: VolumeId, proofs: &[FoldProof]) -> Result<(), ControlError> {
+        for some in proofs.chunks(MAX_FOLD_PROOFS) {
+            self.racers.call(Call::Folded(id, some.to_vec()), self.deadline())?;
+        }
+        Ok(())
     }
 
     /// Keeps a temporary snapshot for another while.

@@ -5,6 +5,7 @@ mod cutting;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::VolumeId;
+use onecopy_wire::inspect::CUT_TOGETHER;
 use onecopy_wire::map::{MapUpdate, Volume, Volumes};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 use onecopy_wire::version::ClusterVersion;
@@ -17,20 +18,73 @@ use super::{MapState, Refusal, VolumeRef, check_open, clones};
 /// A change to one volume's snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotEdit {
-    /// Lists one of this name as being taken, unless another is.
+    /// Lists one of this name as being taken, unless another is. Only until version 8.
     Begin(String),
-    /// Every shard has committed its cut, in the term that held the writes for it.
+    /// Every shard has committed its cut, in the term that held the writes for it. Only until version 8.
     Name(VolumeId),
     /// Ends its use, in whichever state it is.
     Delete(VolumeId),
     /// The same, unless it has been named.
     GiveUp(VolumeId),
-    /// Every shard has handed over what older snapshots need of this deleted one.
+    /// Every shard has handed over what older snapshots need of this deleted one. The leader first asks
+    /// for their proofs.
     Drop(VolumeId),
 }
 
 impl MapState {
-    pub(super) fn edit_snapshots(
+    pub(super) fn order_snapshot(
+        &mut self,
+        volume: &VolumeRef,
+        edit: &SnapshotEdit,
+        unix_seconds: u64,
+    ) -> Result<Volume, Refusal> {
+        // A tool that sends these finds its snapshot by name, and may delete another tool's.
+        let is_outdated = matches!(edit, SnapshotEdit::Begin(_) | SnapshotEdit::Name(_));
+        if is_outdated && self.map.version >= ClusterVersion(8) {
+            return Err(Refusal::ToolTooOld);
+        }
+        self.edit_snapshots(volume, edit, unix_seconds)
+    }
+
+    /// Gives each volume, with the id of its new snapshot.
+    pub(super) fn begin_snapshots(
+        &mut self,
+        group: &[(VolumeRef, String)],
+        unix_seconds: u64,
+    ) -> Result<Vec<Volume>, Refusal> {
+        self.edit_group(group, |draft, (volume, name)| {
+            let edit = SnapshotEdit::Begin(name.clone());
+            let volume = draft.edit_snapshots(volume, &edit, unix_seconds)?;
+            Ok(Volume { id: draft.map.volumes.last_id, ..volume })
+        })
+    }
+
+    pub(super) fn name_snapshots(
+        &mut self,
+        group: &[(VolumeRef, VolumeId)],
+        unix_seconds: u64,
+    ) -> Result<Vec<Volume>, Refusal> {
+        self.edit_group(group, |draft, (volume, id)| {
+            draft.edit_snapshots(volume, &SnapshotEdit::Name(*id), unix_seconds)
+        })
+    }
+
+    /// Makes every member's edit, or none.
+    fn edit_group<T>(
+        &mut self,
+        group: &[T],
+        edit: impl Fn(&mut Self, &T) -> Result<Volume, Refusal>,
+    ) -> Result<Vec<Volume>, Refusal> {
+        if !(1..=CUT_TOGETHER).contains(&group.len()) {
+            return Err(Refusal::BadGroup);
+        }
+        let mut draft = self.clone();
+        let edited = group.iter().map(|it| edit(&mut draft, it)).collect::<Result<_, _>>()?;
+        *self = draft;
+        Ok(edited)
+    }
+
+    fn edit_snapshots(
         &mut self,
         volume: &VolumeRef,
         edit: &SnapshotEdit,

@@ -1,13 +1,10 @@
 //! Gives a clone its own copy of every block that it inherits, and then lets its parent go.
 
-use std::thread;
-use std::time::Instant;
-
-use onecopy_cluster::{ControlError, Refusal};
+use onecopy_cluster::Refusal;
 use onecopy_wire::clones::Cloned;
 use onecopy_wire::map::Volume;
 
-use super::{RETRY, SnapshotError, Snapshots};
+use super::{SnapshotError, Snapshots};
 
 /// How far a flatten has got. Either way the volume reads as before.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,20 +24,8 @@ impl Snapshots {
         } else if map.volumes.cloned(volume.id).is_none() {
             return Ok(Flattening::Whole(volume.clone()));
         }
-        if !self.walk_to_end(&map, Cloned::base(volume.id))? {
-            return Ok(Flattening::Unfinished);
-        }
-        // A mirror that has just restarted is soon back.
-        let give_up = Instant::now() + self.patience;
-        loop {
-            match self.control.finish_flatten(volume, map.digest_of_losses()) {
-                Err(ControlError::Refused(Refusal::FlattenUnmirrored(_)))
-                    if Instant::now() < give_up =>
-                {
-                    thread::sleep(10 * RETRY);
-                }
-                finished => return Ok(Flattening::Whole(finished?)),
-            }
-        }
+        let finish = || self.control.finish_flatten(volume, map.digest_of_losses());
+        let flattened = self.walk_to_end(&map, Cloned::base(volume.id), finish)?;
+        Ok(flattened.map_or(Flattening::Unfinished, Flattening::Whole))
     }
 }

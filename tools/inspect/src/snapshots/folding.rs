@@ -6,12 +6,15 @@ use std::collections::BTreeMap;
 use std::thread;
 use std::time::Instant;
 
+use onecopy_cluster::{ControlError, Refusal};
 use onecopy_map_rules::SnapshotEdit;
 use onecopy_net::admin::ServerClient;
 use onecopy_protocol::timing::HEARTBEAT;
 use onecopy_wire::inspect::{Answer, Query};
-use onecopy_wire::map::{ClusterMap, Volume};
+use onecopy_wire::map::{ClusterMap, ShardEntry, Volume};
+use onecopy_wire::proof::FoldProof;
 use onecopy_wire::snapshot::{Fold, Folded};
+use onecopy_wire::version::{ClusterVersion, Since};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, VolumeId};
 
 use super::{ANSWER_TIMEOUT, POLL, RETRY, SnapshotError, Snapshots};
@@ -30,12 +33,15 @@ pub enum Deletion {
 }
 
 /// A walk through one shard.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 struct Walk {
     after: Option<BlockAddr>,
     has_left_some: bool,
     is_done: bool,
+    proof: Option<FoldProof>,
 }
+
+type Proofs = BTreeMap<ShardId, FoldProof>;
 
 impl Snapshots {
     /// It also finishes the volume's earlier deletions.
@@ -54,23 +60,66 @@ impl Snapshots {
     pub(super) fn fold(&self, snapshot: VolumeId) -> Result<Deletion, SnapshotError> {
         let map = self.control.map()?;
         let Some((volume, _)) = map.volumes.snapshot(snapshot) else { return Ok(Deletion::Whole) };
-        if !self.walk_to_end(&map, snapshot)? {
-            return Ok(Deletion::Unfinished);
-        }
-        self.control.edit_snapshots(volume, SnapshotEdit::Drop(snapshot))?;
-        Ok(Deletion::Whole)
+        let drop = || self.control.edit_snapshots(volume, SnapshotEdit::Drop(snapshot));
+        Ok(self
+            .walk_to_end(&map, snapshot, drop)?
+            .map_or(Deletion::Unfinished, |_| Deletion::Whole))
     }
 
-    /// Takes every shard's [`Fold`] of this id. Says whether they have left no block.
+    /// Takes every shard's [`Fold`] of this id. If they have left no block, it shows the leader
+    /// their proofs and gives the `order` that rests on them.
     pub(super) fn walk_to_end(
         &self,
         map: &ClusterMap,
-        snapshot: VolumeId,
+        id: VolumeId,
+        order: impl Fn() -> Result<Volume, ControlError>,
+    ) -> Result<Option<Volume>, SnapshotError> {
+        let (mut left, mut proofs) =
+            (Vec::from_iter(map.shards.iter().map(|it| it.shard)), Proofs::new());
+        let mut give_up = None;
+        loop {
+            if !self.clear(id, left, &mut proofs)? {
+                return Ok(None);
+            }
+            let give_up = *give_up.get_or_insert_with(|| Instant::now() + self.patience);
+            if self.control.map()?.version >= ClusterVersion(8) {
+                self.control.show_folded(id, &Vec::from_iter(proofs.values().cloned()))?;
+            }
+            match order() {
+                // A shard has another primary, or the coordinators another leader. A mirror that has
+                // just restarted is soon back.
+                Err(ControlError::Refused(
+                    Refusal::Unfolded(_) | Refusal::FlattenUnmirrored(_),
+                )) if Instant::now() < give_up => {
+                    thread::sleep(10 * RETRY);
+                }
+                done => return Ok(Some(done?)),
+            }
+            let is_proved =
+                |it: &&ShardEntry| proofs.get(&it.shard).is_some_and(|proof| proof.term == it.term);
+            left = self
+                .control
+                .map()?
+                .shards
+                .iter()
+                .filter(|it| !is_proved(it))
+                .map(|it| it.shard)
+                .collect();
+        }
+    }
+
+    /// Says whether no block is left in the shards.
+    fn clear(
+        &self,
+        id: VolumeId,
+        mut shards: Vec<ShardId>,
+        proofs: &mut Proofs,
     ) -> Result<bool, SnapshotError> {
-        let mut left = Vec::from_iter(map.shards.iter().map(|it| it.shard));
         for _ in 0..WALKS {
-            left = self.walk_all(snapshot, &left)?;
-            if left.is_empty() {
+            let walks = self.walk_all(id, &shards)?;
+            shards = walks.iter().filter(|it| it.1.has_left_some).map(|it| *it.0).collect();
+            proofs.extend(walks.into_iter().filter_map(|(shard, it)| Some((shard, it.proof?))));
+            if shards.is_empty() {
                 return Ok(true);
             }
             // A primary hears by a heartbeat that its mirror has room again.
@@ -79,20 +128,20 @@ impl Snapshots {
         Ok(false)
     }
 
-    /// Follows each shard to its next primary. Gives those in which some blocks are left.
+    /// Follows each shard to its next primary.
     fn walk_all(
         &self,
         snapshot: VolumeId,
         shards: &[ShardId],
-    ) -> Result<Vec<ShardId>, SnapshotError> {
+    ) -> Result<BTreeMap<ShardId, Walk>, SnapshotError> {
         let mut walks = BTreeMap::from_iter(shards.iter().map(|&it| (it, Walk::default())));
         let mut progressed = Instant::now();
         loop {
             let (map, before) = (self.control.map()?, walks.clone());
             let mut by_server = BTreeMap::<ServerId, Vec<_>>::new();
-            for (&shard, &walk) in walks.iter().filter(|it| !it.1.is_done) {
+            for (&shard, walk) in walks.iter().filter(|it| !it.1.is_done) {
                 if let Some(primary) = map.shards[shard.0 as usize].primary {
-                    by_server.entry(primary.server).or_default().push((shard, walk));
+                    by_server.entry(primary.server).or_default().push((shard, walk.clone()));
                 }
             }
             let walked = parallel::map(&Vec::from_iter(by_server), |(server, shards)| {
@@ -106,13 +155,12 @@ impl Snapshots {
             });
             walks.extend(walked.into_iter().flatten());
             match walks.iter().find(|it| !it.1.is_done) {
-                None => break,
+                None => return Ok(walks),
                 Some(_) if walks != before => progressed = Instant::now(),
                 Some(_) if progressed.elapsed() < self.patience => thread::sleep(RETRY),
                 Some((&shard, _)) => return Err(SnapshotError::Unready(shard)),
             }
         }
-        Ok(walks.into_iter().filter(|it| it.1.has_left_some).map(|it| it.0).collect())
     }
 }
 
@@ -130,9 +178,9 @@ impl Walk {
             let fold = Fold { shard, term, volumes_revision, snapshot, after: self.after };
             match link.ask(&Query::Fold(fold)) {
                 Ok(Answer::Folded(Folded::Working, _)) => thread::sleep(POLL),
-                Ok(Answer::Folded(Folded::Passed { last, has_left_some }, _)) => {
+                Ok(Answer::Folded(Folded::Passed { last, has_left_some }, Since(proof))) => {
                     let has_left_some = self.has_left_some || has_left_some;
-                    *self = Self { after: last, has_left_some, is_done: last.is_none() };
+                    *self = Self { after: last, has_left_some, is_done: last.is_none(), proof };
                     progressed = Instant::now();
                 }
                 _ => return,

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
 use onecopy_net::admin::ServerClient;
+use onecopy_protocol::timing::LONGEST_HOLD;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 
@@ -34,6 +35,13 @@ pub enum SnapshotError {
     Unready(ShardId),
     #[error("a disk of shard {0} is full; delete a snapshot or a volume, see `onecopy status`")]
     NoRoom(ShardId),
+    #[error(
+        "the servers answer this host after {} ms, and hold writes for only {} ms; \
+         run the command nearer to them",
+        .0.as_millis(),
+        LONGEST_HOLD.as_millis()
+    )]
+    TooFar(Duration),
     #[error(transparent)]
     Control(#[from] ControlError),
 }

@@ -5,12 +5,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use onecopy_cluster::{ControlError, Refusal};
-use onecopy_map_rules::{Cutting, Progress, SnapshotEdit};
+use onecopy_map_rules::{Cutting, Progress, SnapshotEdit, VolumeRef};
 use onecopy_net::admin::ServerClient;
 use onecopy_os::random;
+use onecopy_protocol::timing::LONGEST_HOLD;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::{ClusterMap, Volume};
-use onecopy_wire::snapshot::{CutRow, Snapshot, SnapshotState};
+use onecopy_wire::snapshot::{CutRow, CutStep, Snapshot, SnapshotState};
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ServerId, VolumeId};
 
@@ -20,34 +21,25 @@ use crate::parallel;
 /// Another tool's snapshot that has been under way for this long is taken for abandoned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3);
 
-/// The snapshots of one try, each with its volume.
-type Begun<'a> = Vec<(&'a Volume, Snapshot)>;
-
 impl Snapshots {
     /// Takes a snapshot of each volume under the name beside it, all of one moment. No volume may
-    /// be there twice. Gives them in the order of their volumes' ids.
+    /// be there twice. Gives them in the same order.
     pub fn take(&self, wanted: &[(Volume, String)]) -> Result<Vec<Snapshot>, SnapshotError> {
         if self.control.map()?.version < ClusterVersion(7) {
             return Err(Refusal::SnapshotsNeedUpgrade.into());
         }
-        // So two tools cannot wait for each other.
-        let wanted = BTreeMap::from_iter(wanted.iter().map(|it| (it.0.id, it)));
         let give_up = Instant::now() + self.patience;
         let mut spoiled = BTreeSet::new();
         let taken = loop {
-            let mut begun = Begun::new();
-            let all_begun = wanted.values().try_for_each(|(volume, name)| {
-                let snapshot = self.begin(volume, name, give_up, &mut spoiled)?;
-                begun.push((volume, snapshot));
-                Ok(())
-            });
-            let error = match all_begun.and_then(|()| self.cut_and_name(&begun, give_up)) {
-                Ok(()) => break Ok(begun),
+            let ids = self.begin(wanted, give_up, &mut spoiled)?;
+            let begun = Vec::from_iter(wanted.iter().map(|it| VolumeRef::from(&it.0)).zip(ids));
+            let error = match self.cut_and_name(&begun, give_up) {
+                Ok(named) => break Ok(named),
                 Err(error) => error,
             };
-            for (volume, snapshot) in begun {
-                self.control.edit_snapshots(volume, SnapshotEdit::Delete(snapshot.id))?;
-                spoiled.insert(snapshot.id);
+            for (volume, id) in begun {
+                self.control.edit_snapshots(volume, SnapshotEdit::GiveUp(id))?;
+                spoiled.insert(id);
             }
             let may_pass = matches!(
                 error,
@@ -62,63 +54,68 @@ impl Snapshots {
         if Instant::now() < give_up {
             let _ = spoiled.into_iter().try_for_each(|id| self.fold(id).map(drop));
         }
-        let named = |(_, it)| Snapshot { state: SnapshotState::Named, ..it };
-        Ok(taken?.into_iter().map(named).collect())
+        taken
     }
 
-    /// Waits for its turn. What it gives up of another tool's goes into `spoiled`.
+    /// Waits for its turn at all the volumes. What it gives up of other tools' goes into `spoiled`.
     fn begin(
         &self,
-        volume: &Volume,
-        name: &str,
+        wanted: &[(Volume, String)],
         give_up: Instant,
         spoiled: &mut BTreeSet<VolumeId>,
-    ) -> Result<Snapshot, SnapshotError> {
-        let mut other = None;
+    ) -> Result<Vec<VolumeId>, SnapshotError> {
+        let mut first_seen = BTreeMap::new();
         loop {
-            let begun = self.control.edit_snapshots(volume, SnapshotEdit::Begin(name.into()));
-            let is_busy = matches!(begun, Err(ControlError::Refused(Refusal::SnapshotUnderWay(_))));
-            if !is_busy || Instant::now() >= give_up {
-                begun?;
-                let own = self.under_way(volume)?.filter(|it| it.name == name);
-                return Ok(own.ok_or_else(|| Refusal::SnapshotGivenUp(volume.name.clone()))?);
+            match self.control.begin_snapshots(wanted) {
+                Err(ControlError::Refused(Refusal::SnapshotUnderWay(_)))
+                    if Instant::now() < give_up => {}
+                begun => return Ok(begun?),
             }
-            match (self.under_way(volume)?.map(|it| it.id), other) {
-                (Some(id), Some((seen, since))) if id == seen => {
-                    if Instant::now() >= since + ABANDONED_AFTER {
-                        self.control.edit_snapshots(volume, SnapshotEdit::GiveUp(id))?;
-                        spoiled.insert(id);
-                    }
+            let (volumes, now) = (self.control.volumes()?, Instant::now());
+            for (volume, _) in wanted {
+                if let Some(other) = volumes.snapshots_of(volume.id).last()
+                    && other.state == SnapshotState::Taking
+                    && now >= *first_seen.entry(other.id).or_insert(now) + ABANDONED_AFTER
+                {
+                    self.control.edit_snapshots(volume, SnapshotEdit::GiveUp(other.id))?;
+                    spoiled.insert(other.id);
                 }
-                (id, _) => other = id.map(|id| (id, Instant::now())),
             }
             thread::sleep(RETRY.mul_f64(random::fraction()));
         }
     }
 
-    fn under_way(&self, volume: &Volume) -> Result<Option<Snapshot>, ControlError> {
-        let newest = self.control.volumes()?.snapshots_of(volume.id).last().cloned();
-        Ok(newest.filter(|it| it.state == SnapshotState::Taking))
-    }
-
-    fn cut_and_name(&self, begun: &Begun<'_>, give_up: Instant) -> Result<(), SnapshotError> {
-        let ids = Vec::from_iter(begun.iter().map(|it| it.1.id));
+    fn cut_and_name(
+        &self,
+        begun: &[(VolumeRef, VolumeId)],
+        give_up: Instant,
+    ) -> Result<Vec<Snapshot>, SnapshotError> {
+        let ids = Vec::from_iter(begun.iter().map(|it| it.1));
         let (mut cutting, mut links, mut pause) = (Cutting::default(), BTreeMap::new(), POLL);
         let mut map = self.control.map()?;
+        let named = as_named(&map, begun)?;
         self.dial_primaries(&map, &mut links);
         loop {
+            let asked = Instant::now();
             let rows = ask_all(&mut links, &Query::Cut(ids.clone(), cutting.step()));
+            let round_trip = asked.elapsed();
             match cutting.on_answers(&map.shards, &rows, random::number()) {
+                // A hold would stop the writers, and run out before the cut arrives.
+                Progress::Next
+                    if matches!(cutting.step(), CutStep::Hold(_)) && round_trip >= LONGEST_HOLD =>
+                {
+                    if Instant::now() >= give_up {
+                        return Err(SnapshotError::TooFar(round_trip));
+                    }
+                    cutting = Cutting::default();
+                }
                 Progress::Next => {}
                 Progress::Done => break,
                 Progress::NoRoom(shard) => return Err(SnapshotError::NoRoom(shard)),
                 Progress::Awaits(_) if Instant::now() < give_up => {
                     thread::sleep(pause);
                     (map, pause) = (self.control.map()?, RETRY.min(2 * pause));
-                    let is_live = |id| map.volumes.snapshot(id).is_some_and(|it| it.1.is_live());
-                    if let Some((volume, _)) = begun.iter().find(|it| !is_live(it.1.id)) {
-                        return Err(Refusal::SnapshotGivenUp(volume.name.clone()).into());
-                    }
+                    as_named(&map, begun)?;
                     self.dial_primaries(&map, &mut links);
                 }
                 Progress::Awaits(shard) | Progress::Failed(shard) => {
@@ -126,10 +123,8 @@ impl Snapshots {
                 }
             }
         }
-        for &(volume, Snapshot { id, .. }) in begun {
-            self.control.edit_snapshots(volume, SnapshotEdit::Name(id))?;
-        }
-        Ok(())
+        self.control.name_snapshots(begun.to_vec())?;
+        Ok(named)
     }
 
     fn dial_primaries(&self, map: &ClusterMap, links: &mut BTreeMap<ServerId, ServerClient>) {
@@ -141,6 +136,17 @@ impl Snapshots {
             parallel::map(&missing, |&id| Some((id, self.dial(map, id)?))).into_iter().flatten(),
         );
     }
+}
+
+/// Their lines once they are named. Fails if any has been given up.
+fn as_named(map: &ClusterMap, begun: &[(VolumeRef, VolumeId)]) -> Result<Vec<Snapshot>, Refusal> {
+    let named = |(volume, id): &(VolumeRef, VolumeId)| {
+        let own =
+            map.volumes.snapshots_of(volume.id).last().filter(|it| it.id == *id && it.is_live());
+        let own = own.ok_or_else(|| Refusal::SnapshotGivenUp(volume.name.clone()))?;
+        Ok(Snapshot { state: SnapshotState::Named, ..own.clone() })
+    };
+    begun.iter().map(named).collect()
 }
 
 /// Sends to all before it waits for any. A link that fails is dropped.

@@ -3,9 +3,8 @@
 //!
 //! A deposed primary answers too. Only the commit of its marker shows that it was the one to hold.
 
-use std::time::Duration;
-
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::timing::LONGEST_HOLD;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::snapshot::{CutState, CutStep, Snapshot, SnapshotState};
 use onecopy_wire::{Time, VolumeId};
@@ -13,9 +12,6 @@ use onecopy_wire::{Time, VolumeId};
 use super::{Refused, Snapshots, Stored};
 use crate::lane::host::Cx;
 use crate::primary::Primary;
-
-/// A tool that is slow or gone holds writes up no longer than this, and a tick.
-const LONGEST_HOLD: Duration = Duration::from_millis(200);
 
 pub(super) struct Hold {
     attempt: u64,
