@@ -143,9 +143,13 @@ fn a_wrong_increment_is_refused_and_changes_nothing() {
         run(&cluster, &format!("verify-backup {files}")).fails(cause);
     }
     run(&cluster, "import copy one").fails("only the changes");
+    run(&cluster, "verify-backup one").fails("only the changes");
+    run(&cluster, "verify-backup one --alone").ok();
+    run(&cluster, "export db trusting --since damaged --trust-earlier").ok();
     for (line, cause) in [
         ("db next --since other", "another volume"),
         ("db next --since cut", "cut short"),
+        ("db next --since damaged", "the backup is damaged"),
         ("db next --since fuzzy", "make a full backup"),
         ("db@early next --since two", "later moment"),
     ] {

@@ -11,6 +11,7 @@ mod deletions;
 mod increments;
 mod moments;
 mod promotions;
+mod proofs;
 mod replicas;
 mod rollbacks;
 mod timings;

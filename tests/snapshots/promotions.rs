@@ -77,7 +77,7 @@ fn it_gives_up_no_block_that_an_absent_server_has() {
     let refused = b.onecopy("volume promote db").output();
     b.restart(server(1)).unwrap();
     b.clear_and_settle();
-    crate::common::assert_fails(&refused, "--salvage");
+    crate::common::assert_fails(&refused, "declare-lost");
     b.onecopy("volume promote db").ok();
     assert!(raw(&b, "db") == whole);
 }

@@ -229,6 +229,22 @@ fn a_fold_of_anything_but_a_deleted_snapshot_is_refused() -> Verdict {
 }
 
 #[test]
+fn a_tool_gets_no_proof_of_a_fold_by_skipping_its_blocks() -> Verdict {
+    let mut sim = start(config())?;
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    let (_, snapshot) = (take(&mut sim)?, take(&mut sim)?);
+    sim.write(0, BLOCK, Placement::Uncached)?;
+    sim.begin_deletion(snapshot)?;
+    sim.run_for(std::time::Duration::from_secs(1))?;
+    let entry = sim.map().shards[BLOCK.shard(sim.map().shards.len()).0 as usize];
+    let (volumes_revision, after) = (sim.map().volumes.revision, Some(BLOCK.within(snapshot)));
+    let fold = Fold { shard: entry.shard, term: entry.term, volumes_revision, snapshot, after };
+    let answer = sim.ask(entry.primary.unwrap().server.0 as usize, &Query::Fold(fold));
+    assert!(matches!(answer, Some(Answer::Folded(_, proof)) if proof.0.is_none()));
+    sim.finish()
+}
+
+#[test]
 fn a_full_disk_takes_no_discard_whose_block_it_would_have_to_keep() -> Verdict {
     let mut sim = start(config())?;
     let snapshot = take(&mut sim)?;
