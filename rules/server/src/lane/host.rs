@@ -30,6 +30,7 @@ use crate::repair::rereading::Rereading;
 use crate::replication::partner::Partner;
 use crate::replication::partners::Partners;
 use crate::replication::presence::Presence;
+use crate::replication::volumes::without_bases;
 use crate::sessions::Nodes;
 use crate::{Arena, ServerNet};
 
@@ -128,7 +129,7 @@ impl Host {
             sharding: sharding.clone(),
             stored_shards: 0,
             version: map.version,
-            volumes: map.volumes.clone(),
+            volumes: without_bases(map.volumes.clone()),
             revoked: map.revoked.clone(),
             presence: Presence::new(&map.servers),
             ram_walk: RamWalk::default(),
@@ -209,7 +210,7 @@ impl Cx<'_> {
     /// Takes in a list of volumes, and starts to drop the blocks that it no longer allows.
     pub fn adopt_volumes(&mut self, heard: Volumes) {
         let Host { ram, volumes, work, nodes, by_volume, sharding, .. } = self.host;
-        if let Some(old) = merge_volumes(volumes, heard) {
+        if let Some(old) = merge_volumes(volumes, without_bases(heard)) {
             sharding.follow(volumes);
             let mut sizes =
                 old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));

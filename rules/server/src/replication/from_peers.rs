@@ -50,6 +50,7 @@ impl Shards {
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) | PeerMessage::Ballast(_) => {}
             PeerMessage::Volumes(volumes) => cx.on_volumes(peer, volumes),
+            PeerMessage::SyncVolumes(volumes) => cx.on_sync_volumes(peer, volumes),
             PeerMessage::Note(note) => self.relay_note(cx, sender, note),
             PeerMessage::Promise(promise) => self.on_promise(cx, &promise, Way::ByPartner),
             PeerMessage::ToMirror(shard, term, message) => {

@@ -8,6 +8,7 @@ use onecopy_protocol::health::LAGGING;
 use onecopy_protocol::timing::{REDIAL, SUSPECT, Stalls};
 use onecopy_wire::health::{Rates, Traffic, WriteRates};
 use onecopy_wire::history::Epoch;
+use onecopy_wire::map::Volumes;
 use onecopy_wire::peer::{Beat, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
 
@@ -43,6 +44,10 @@ pub(crate) struct Partner {
     pub roster_sent: Option<u64>,
     /// That of the volumes that it has been sent, while it asks for them.
     pub volumes_sent: Option<u64>,
+    /// That of the volumes that the link has carried for the ends of resyncs.
+    pub sync_volumes_sent: Option<u64>,
+    /// Those that it has sent for that, until a resync ends.
+    pub sync_volumes: Option<Volumes>,
     /// The nodes that it could answer.
     pub roster: Arc<[NodeId]>,
     /// The most that it has had on the present link, and since when.
@@ -78,6 +83,7 @@ impl Partner {
         (self.roster_sent, self.volumes_sent, self.leaving_since) = (None, None, None);
         (self.fit_to_lead, self.rates, self.traffic, self.leases) = Default::default();
         (self.write_rates, self.is_disk_overdue) = Default::default();
+        (self.sync_volumes_sent, self.sync_volumes) = (None, None);
         self.most_nodes = (0, now);
         self.health.note_connection();
     }

@@ -1,10 +1,23 @@
-//! A server that is cut from the coordinators serves on, and so hears of the volumes from its partners.
+//! Tells partners of the volumes. One that is cut from the coordinators serves on, and a newcomer
+//! must know which volumes its resync has left out.
 
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::Volumes;
-use onecopy_wire::peer::{Beat, PeerMessage};
+use onecopy_wire::peer::{Beat, PeerMessage, ToMirror};
+use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::{ServerId, ShardId};
 
 use crate::lane::host::Cx;
+
+const ENDS_BY_REVISION: ClusterVersion = ClusterVersion(8);
+
+/// What a lane keeps, and so passes on. Only tools read a replica's bases, from the coordinators, and
+/// those grow with the shards, so that a few dozen would fill a frame.
+pub(crate) fn without_bases(mut volumes: Volumes) -> Volumes {
+    let pairings = volumes.rewrites.0.values_mut().filter_map(|it| it.pairing.as_mut());
+    pairings.for_each(|it| it.bases = None);
+    volumes
+}
 
 impl Cx<'_> {
     pub(super) fn wants_volumes_after(&self) -> Option<u64> {
@@ -20,6 +33,34 @@ impl Cx<'_> {
         if due.is_some() && due != sent {
             self.tell_peer(peer, &PeerMessage::Volumes(self.host.volumes.clone()));
         }
+    }
+
+    /// The message that ends a shard's resync. The volumes go ahead of it, once for all the link's shards.
+    pub(crate) fn sync_end(&mut self, shard: ShardId, newcomer: ServerId) -> ToMirror<'static> {
+        if self.host.version < ENDS_BY_REVISION {
+            return ToMirror::SyncEnd(self.host.volumes.clone());
+        }
+        let revision = self.host.volumes.revision;
+        let sent = &mut self.host.partners.of_mut(shard, newcomer).sync_volumes_sent;
+        if sent.replace(revision) != Some(revision) {
+            let volumes = PeerMessage::SyncVolumes(self.host.volumes.clone());
+            self.tell_partner(shard, newcomer, &volumes);
+        }
+        ToMirror::SyncEndAt(revision)
+    }
+
+    /// They count only once their sender ends a resync, which shows that it leads in this history.
+    pub(super) fn on_sync_volumes(&mut self, peer: ServerLane, volumes: Volumes) {
+        let is_news = volumes.revision > self.host.volumes.revision;
+        self.host.partners.link_mut(peer).sync_volumes = is_news.then_some(volumes);
+    }
+
+    /// Adopts those that a shard's primary has sent ahead. Says whether the lane has `revision` now.
+    pub(crate) fn reach_volumes(&mut self, shard: ShardId, from: ServerId, revision: u64) -> bool {
+        if let Some(volumes) = self.host.partners.of_mut(shard, from).sync_volumes.take() {
+            self.adopt_volumes(volumes);
+        }
+        self.host.volumes.revision >= revision
     }
 
     /// Those of another epoch may be a copy's.

@@ -244,7 +244,8 @@ impl Log {
             || *durable >= *resync.awaited_after.get_or_insert(position);
         if has_caught_up && resync.last_overtaking <= committed {
             resync.awaited = Some(Awaited::Completion);
-            self.tell(cx, to, ToMirror::SyncEnd(cx.host.volumes.clone()));
+            let end = cx.sync_end(self.shard, to);
+            self.tell(cx, to, end);
         }
     }
 
