@@ -83,7 +83,9 @@ impl Listed {
         ensure!(
             left.is_empty(),
             "left as they were, as no disk can read the version that was lost, or they have been \
-             written since: {}; leave out --undo to see what is set aside",
+             written since: {}; leave out --undo to see what is set aside. If a restore was \
+             interrupted, or older than version 8, nothing tells its write from a later one; then \
+             use --save, and `onecopy write` what you want back",
             runs(&left)
         );
         Ok(())
@@ -119,7 +121,7 @@ impl Listed {
 }
 
 /// Says whether the block now has a lost version, or the copy with the `wanted` checksum. Only the
-/// bytes of that copy's own restore give way to it.
+/// write of that copy's own restore gives way to it: a later one may have the same bytes, such as zeros.
 fn put_back(
     volume: &Volume,
     keepers: &mut Keepers,
@@ -135,7 +137,9 @@ fn put_back(
     };
     // An earlier restore's lost version is older than what a later one replaced.
     let last = copies.iter().map(|it| it.copy.restore.lost).max();
-    for &aside in copies.iter().filter(|it| Some(it.copy.restore.lost) == last) {
+    let copies = copies.iter().filter(|it| Some(it.copy.restore.lost) == last);
+    let is_as_restored = copies.clone().any(|it| it.copy.restored_as.0 == Some(page.version()));
+    for &aside in copies {
         let restore = aside.copy.restore;
         let read = keepers.read_aside(aside).filter(|it| match wanted {
             Some(wanted) => hex(it.checksum()) == wanted,
@@ -143,8 +147,9 @@ fn put_back(
         });
         match read {
             Some(it) if *it.bytes == *page => return Ok(true),
-            Some(it) if checksum(&page[..]) == restore.checksum => {
-                return write_if(volume, block, page.version(), &it.bytes);
+            // After a loss, another write may have got that version.
+            Some(it) if is_as_restored && checksum(&page[..]) == restore.checksum => {
+                return Ok(write_if(volume, block, page.version(), &it.bytes)?.is_some());
             }
             _ => {}
         }

@@ -18,6 +18,9 @@ use crate::block::open_again;
 use crate::global::Global;
 use crate::output::{confirm, remark, runs};
 
+/// The first in which servers keep the version that a restore got, without which it cannot be undone.
+const UNDOES: ClusterVersion = ClusterVersion(8);
+
 /// Where the bytes come from.
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
@@ -97,9 +100,9 @@ pub fn agree(
     confirm(&format!("Restore {} {source}?", count(offered.len(), "block")))
 }
 
-/// Whether a restore would give the lost version up, in a cluster that sets nothing aside.
+/// Whether a restore would give the lost version up, in a cluster that could not undo that.
 fn awaits_finalize(lost: &Lost, version: ClusterVersion) -> bool {
-    version < SETS_ASIDE && lost.copies.iter().all(|it| it.version != Some(lost.version))
+    version < UNDOES && lost.copies.iter().all(|it| it.version != Some(lost.version))
 }
 
 pub fn run(
@@ -116,18 +119,26 @@ pub fn run(
     let mut set_aside = 0;
     let mut restore = |lost: &Lost| {
         // The bytes are fetched again, since a whole volume's may not fit in memory.
-        let kept = fetch(keepers, BlockAddr::new(record.id, lost.block))?;
+        let addr = BlockAddr::new(record.id, lost.block);
+        let kept = fetch(keepers, addr)?;
         let Some(bytes) = source.bytes(lost, &kept) else { return Ok(false) };
         if awaits_finalize(lost, version) || !is_lost(&volume, lost.block)? {
             return Ok(false);
         }
         let is_current = source.copy_of(lost).is_some_and(|it| it.kind == KeptKind::Current);
+        let mut copies = 0;
         if version >= SETS_ASIDE && !is_current {
             let restore = Restore { lost: lost.version, checksum: checksum(bytes) };
-            let count = keepers.set_aside(BlockAddr::new(record.id, lost.block), restore);
-            set_aside += count.map_err(|why| anyhow!("its copies cannot be set aside: {why}"))?;
+            let count = keepers.set_aside(addr, restore);
+            copies = count.map_err(|why| anyhow!("its copies cannot be set aside: {why}"))?;
         }
-        write_if(&volume, lost.block, lost.version.while_lost(), bytes)
+        let got = write_if(&volume, lost.block, lost.version.while_lost(), bytes)?;
+        if let Some(got) = got.filter(|_| copies > 0 && version >= UNDOES) {
+            let noted = keepers.note_restored(addr, lost.version, got);
+            noted.map_err(|why| anyhow!("it is restored, but --undo may not know that: {why}"))?;
+            set_aside += copies;
+        }
+        anyhow::Ok(got.is_some())
     };
     for lost in found {
         let is_restored = restore(lost).with_context(|| {
@@ -174,12 +185,17 @@ fn is_lost(volume: &Volume, block: u64) -> Result<bool> {
     }
 }
 
-/// Says whether it wrote.
-pub fn write_if(volume: &Volume, block: u64, version: Version, bytes: &Block) -> Result<bool> {
+/// The new version, if it wrote.
+pub fn write_if(
+    volume: &Volume,
+    block: u64,
+    version: Version,
+    bytes: &Block,
+) -> Result<Option<Version>> {
     let options = WriteOptions { placement: Placement::Uncached, if_version: Some(version) };
     match volume.write_with(block, bytes, options) {
-        Ok(_) => Ok(true),
-        Err(Error::Conflict { .. }) => Ok(false),
+        Ok(got) => Ok(Some(got)),
+        Err(Error::Conflict { .. }) => Ok(None),
         Err(error) => Err(error.into()),
     }
 }

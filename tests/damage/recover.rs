@@ -146,7 +146,8 @@ fn a_restore_is_undone_once_its_disk_reads_again_unless_that_is_freed_or_overwri
 
     cluster.onecopy("recover db 8 --free").fails("nothing was changed");
     assert_eq!(cluster.onecopy("recover db 8 --free --yes").json()["freed"], json!([8]));
-    volume.write(9, &pattern(9, 1)).unwrap();
+    // The bytes are those that the restore wrote, so only the version shows this write.
+    volume.write(9, &[0; BLOCK_SIZE]).unwrap();
     for id in 0..2 {
         cluster.kill(server(id));
         cluster.restart(server(id)).unwrap();
@@ -160,8 +161,7 @@ fn a_restore_is_undone_once_its_disk_reads_again_unless_that_is_freed_or_overwri
         json!({ "undone": [7], "left": [9] })
     );
     assert!(
-        volume.scan(7).unwrap()[..] == pattern(7, 0)
-            && volume.scan(9).unwrap()[..] == pattern(9, 1)
+        volume.scan(7).unwrap()[..] == pattern(7, 0) && *volume.scan(9).unwrap() == [0; BLOCK_SIZE]
     );
 
     let saved = cluster.dir().join("saved");

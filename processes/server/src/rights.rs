@@ -69,7 +69,9 @@ pub fn demand(query: &Query) -> (Right, Option<Deed>) {
         Query::Kept(_, addr, _) | Query::Aside(AsideQuery::Read(_, addr, _)) => {
             of_block("read-kept-bytes", addr)
         }
-        Query::Aside(AsideQuery::Keep(_, addr, _)) => of_block("set-aside", addr),
+        Query::Aside(AsideQuery::Keep(_, addr, _) | AsideQuery::Restored(_, addr, ..)) => {
+            of_block("set-aside", addr)
+        }
         Query::Aside(AsideQuery::Free(_, addr)) => of_block("free-set-aside", addr),
     }
 }

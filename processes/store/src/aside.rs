@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use onecopy_wire::inspect::Restore;
-use onecopy_wire::{BlockAddr, ShardId, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::device::Slot;
 use crate::format::{Entry, Place};
@@ -16,7 +16,9 @@ pub struct Spared {
     pub shard: ShardId,
     pub place: Place,
     pub restore: Restore,
-    /// That of its entry, or zero if a start found it.
+    /// The version that the restore's write got.
+    pub restored_as: Option<Version>,
+    /// That of its last entry, or zero if a start found it.
     pub commit: u64,
 }
 
@@ -38,6 +40,16 @@ impl Aside {
         self.0.extract_if(.., |key, _| key.0.volume() == volume).map(|(key, _)| key.1).collect()
     }
 
+    /// The copies that were set aside for a restore over the version `lost`.
+    pub fn of_restore(
+        &mut self,
+        addr: BlockAddr,
+        lost: Version,
+    ) -> impl Iterator<Item = &mut Spared> {
+        let copies = self.0.range_mut(of_blocks(addr, addr)).map(|(_, it)| it);
+        copies.filter(move |it| it.restore.lost == lost)
+    }
+
     pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
         Self(self.0.extract_if(.., |_, it| is_chosen(it.shard)).collect())
     }
@@ -48,11 +60,21 @@ impl Aside {
 
     /// The entries that repeat the list.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
-        self.0.iter().map(|(&(addr, _), it)| it.entry(addr))
+        let of_copy = |addr, it: &Spared| [Some(it.entry(addr)), it.entry_of_write(addr)];
+        self.0.iter().flat_map(move |(&(addr, _), it)| of_copy(addr, it)).flatten()
     }
 }
 
 impl Spared {
+    pub fn new(shard: ShardId, place: Place, restore: Restore) -> Self {
+        Self { shard, place, restore, restored_as: None, commit: 0 }
+    }
+
+    pub fn entry_of_write(&self, addr: BlockAddr) -> Option<Entry> {
+        let (shard, addr, lost) = (self.shard.into(), addr.0, self.restore.lost.0);
+        Some(Entry::Restored { shard, addr, lost, version: self.restored_as?.0 })
+    }
+
     pub fn entry(&self, addr: BlockAddr) -> Entry {
         let Self { shard, place, restore: Restore { lost, checksum }, .. } = *self;
         let (shard, addr) = (shard.into(), addr.0);

@@ -140,8 +140,12 @@ impl Catalog {
             }
             Entry::SetAside { shard, addr, place, lost, restored } => {
                 let restore = Restore { lost: Version(lost), checksum: Checksum(restored) };
-                let copy = Spared { shard: shard.id(), place, restore, commit: 0 };
+                let copy = Spared::new(shard.id(), place, restore);
                 self.aside.0.extend(place.slot().map(|slot| ((BlockAddr(addr), slot), copy)));
+            }
+            Entry::Restored { addr, lost, version, .. } => {
+                let copies = self.aside.of_restore(BlockAddr(addr), Version(lost));
+                copies.for_each(|it| it.restored_as = Some(Version(version)));
             }
             Entry::AsideFreed { addr, .. } => drop(self.aside.remove_block(BlockAddr(addr))),
             Entry::Torn { shard, addr, version, replaced } => {

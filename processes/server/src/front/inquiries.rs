@@ -82,6 +82,7 @@ impl Front {
             | Query::Replaced(shard, _)
             | Query::Aside(
                 AsideQuery::Keep(shard, ..)
+                | AsideQuery::Restored(shard, ..)
                 | AsideQuery::Read(shard, ..)
                 | AsideQuery::Free(shard, _),
             ) => {

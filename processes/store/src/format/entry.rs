@@ -147,6 +147,13 @@ pub enum Entry {
     },
     /// Zeros that fill a page, so that the next heads can be short. Since version 7.
     Padding(Vec<u8>),
+    /// The restore over the version `lost` has got `version`. Since version 8.
+    Restored {
+        shard: ShardKey,
+        addr: u64,
+        lost: u64,
+        version: u64,
+    },
 }
 
 impl Entry {
@@ -197,6 +204,7 @@ impl Entry {
             | Self::Replaced { shard, .. }
             | Self::SetAside { shard, .. }
             | Self::AsideFreed { shard, .. }
+            | Self::Restored { shard, .. }
             | Self::Torn { shard, .. } => Some(shard),
             Self::Dropped { .. }
             | Self::Stamp(..)

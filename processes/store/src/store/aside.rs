@@ -1,7 +1,8 @@
 //! Sets copies aside, lists them, reads them and frees them. A copy's id is its slot.
 
 use onecopy_wire::inspect::{AsideCopy, Restore};
-use onecopy_wire::{BlockAddr, ShardId};
+use onecopy_wire::version::Since;
+use onecopy_wire::{BlockAddr, ShardId, Version};
 
 use super::Store;
 use crate::aside::{Spared, of_blocks};
@@ -19,9 +20,20 @@ impl Store {
                 Some(_) => {}
                 None => self.slots.pin(slot),
             }
-            let mut copy = Spared { shard, place, restore, commit: 0 };
+            let mut copy = Spared::new(shard, place, restore);
             copy.commit = self.add_entry(&copy.entry(addr));
             self.catalog.aside.0.insert((addr, slot), copy);
+        }
+    }
+
+    /// Only one write can replace `lost`, so the first word of its version stands.
+    pub(crate) fn note_restored(&mut self, addr: BlockAddr, lost: Version, version: Version) {
+        let untold = self.catalog.aside.of_restore(addr, lost).find(|it| it.restored_as.is_none());
+        let told = untold.map(|it| Spared { restored_as: Some(version), ..*it });
+        let Some(entry) = told.and_then(|it| it.entry_of_write(addr)) else { return };
+        let commit = self.add_entry(&entry);
+        for copy in self.catalog.aside.of_restore(addr, lost) {
+            (copy.restored_as, copy.commit) = (Some(version), commit);
         }
     }
 
@@ -37,6 +49,7 @@ impl Store {
             version: (!it.place.is_missing()).then_some(it.place.version),
             restore: it.restore,
             is_durable: it.commit <= self.sealed,
+            restored_as: Since(it.restored_as),
         })
     }
 

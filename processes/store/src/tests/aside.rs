@@ -63,6 +63,12 @@ fn they_outlast_writes_resyncs_compactions_demotions_and_crashes() {
     for options in [TierOptions::default(), options()] {
         let [_, dir] = directories();
         let mut rig = with_copies_aside(dir.path(), options, Model::default());
+        for addr in (0..BLOCKS).step_by(2).map(block) {
+            let told = AsideQuery::Restored(addr.shard(SHARDS), addr, RESTORE.lost, Version(7));
+            let copies = ask(&mut rig.tiers, told);
+            assert!(copies.iter().all(|it| it.restored_as.0 == Some(Version(7)) && !it.is_durable));
+        }
+        rig.settle();
         let copies = listed(&mut rig.tiers);
         for round in 0..40 {
             rig = crash(rig, dir.path(), options);

@@ -18,11 +18,17 @@ impl Tiers {
     /// `None` if a read with `tag` has begun, which ends as one of [`Self::read_kept`] does.
     pub fn answer_aside(&mut self, query: AsideQuery, tag: u64) -> Option<Answer> {
         let (first, last) = match query {
-            AsideQuery::Keep(..) if !self.stores().all(|it| it.has_room_for_entries()) => {
+            AsideQuery::Keep(..) | AsideQuery::Restored(..)
+                if !self.stores().all(|it| it.has_room_for_entries()) =>
+            {
                 return Some(Answer::Unavailable("its disk is full".into()));
             }
             AsideQuery::Keep(shard, addr, restore) => {
                 self.stores_mut().for_each(|it| it.set_aside(shard, addr, restore));
+                (addr, addr)
+            }
+            AsideQuery::Restored(_, addr, lost, version) => {
+                self.stores_mut().for_each(|it| it.note_restored(addr, lost, version));
                 (addr, addr)
             }
             AsideQuery::Free(shard, addr) => {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::version::Since;
 use crate::{BlockAddr, Checksum, ShardId, Version, VolumeId};
 
 /// A tool's question about them.
@@ -16,6 +17,8 @@ pub enum AsideQuery {
     Read(ShardId, BlockAddr, u64),
     /// Frees the block's copies. Answered by none.
     Free(ShardId, BlockAddr),
+    /// The restore over the first version has got the second. Answered by the block's copies. Since version 8.
+    Restored(ShardId, BlockAddr, Version, Version),
 }
 
 /// What a restore does to a lost block.
@@ -38,8 +41,10 @@ pub struct AsideCopy {
     pub version: Option<Version>,
     /// What it was set aside for.
     pub restore: Restore,
-    /// A crash keeps it.
+    /// A crash keeps all of this.
     pub is_durable: bool,
+    /// The version that the restore's write got, if the server was told.
+    pub restored_as: Since<8, Option<Version>>,
 }
 
 impl AsideCopy {

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_net::admin::DEFAULT_TIMEOUT;
 use onecopy_wire::inspect::{Answer, AsideCopy, AsideQuery, Query, Restore};
-use onecopy_wire::{BlockAddr, ServerId, VolumeId};
+use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};
 
 use super::{Keepers, KeptCopy, SETS_ASIDE};
 
@@ -34,8 +34,22 @@ pub struct Aside {
 impl Keepers {
     /// Returns how many copies are set aside, once a crash would keep them. The error names a server.
     pub fn set_aside(&mut self, addr: BlockAddr, restore: Restore) -> Result<usize, String> {
-        let entry = *self.map.locate(addr);
-        let query = Query::Aside(AsideQuery::Keep(entry.shard, addr, restore));
+        self.store_on_all(addr, AsideQuery::Keep(self.map.locate(addr).shard, addr, restore))
+    }
+
+    /// Has them keep the version that the restore over `lost` got, as only that gives way to an undo.
+    pub fn note_restored(
+        &mut self,
+        addr: BlockAddr,
+        lost: Version,
+        got: Version,
+    ) -> Result<(), String> {
+        let query = AsideQuery::Restored(self.map.locate(addr).shard, addr, lost, got);
+        self.store_on_all(addr, query).map(drop)
+    }
+
+    fn store_on_all(&mut self, addr: BlockAddr, query: AsideQuery) -> Result<usize, String> {
+        let (entry, query) = (*self.map.locate(addr), Query::Aside(query));
         let (mut waiting, mut count) = (self.keepers_of(&entry), 0);
         let deadline = Instant::now() + DEFAULT_TIMEOUT;
         loop {
