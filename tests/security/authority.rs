@@ -2,13 +2,18 @@
 
 use std::fs;
 use std::os::unix::fs::{MetadataExt, chown};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::thread;
 
+use onecopy_auth::Holder;
 use onecopy_client::{Client, Options, Placement};
+use onecopy_cluster::{ClusterFile, Role};
 use onecopy_wire::ServerId;
+use onecopy_wire::frame::{Caller, Greeting};
+use serde_json::json;
 
-use crate::common::{TestCluster, assert_holds, eventually, fill};
+use crate::common::{TestCluster, assert_holds, eventually, fill, server};
 use crate::wire::{Wire, node};
 use crate::{cluster_with_volumes, command_for, file_for, issue};
 
@@ -77,4 +82,40 @@ fn a_change_of_authority_keeps_files_owners_and_claims_no_more_than_it_has_done(
     assert_eq!(fs::metadata(&path).unwrap().uid(), owner);
     let answer = cluster.onecopy(&format!("credential revoke {first}")).ok();
     assert!(answer.contains("is still valid"), "{answer}");
+}
+
+/// Has a process read its credential from a directory of its own, with a copy of the present file.
+fn move_to_own_host(cluster: &mut TestCluster, role: Role) -> PathBuf {
+    let (name, host) = (Holder::from(role).file_name(), cluster.dir().join("host"));
+    fs::create_dir_all(&host).unwrap();
+    fs::copy(cluster.file().credentials.join(&name), host.join(&name)).unwrap();
+    let file = ClusterFile { credentials: host.clone(), ..cluster.file().clone() };
+    file.save(&host.join("cluster.toml")).unwrap();
+    cluster.set_cluster_file(role, &host.join("cluster.toml"));
+    cluster.restart(role).unwrap();
+    cluster.settle();
+    host.join(name)
+}
+
+#[test]
+fn a_host_without_the_file_of_switch_stops_retire_and_one_without_that_of_retire_obeys_it() {
+    let mut cluster = cluster_with_volumes();
+    step(&cluster, "add", "trusts is now 2");
+    let stolen = cluster.dir().join("stolen.pem");
+    fs::rename(issue(&cluster, "admin thief").0, &stolen).unwrap();
+    let own = move_to_own_host(&mut cluster, server(0));
+    cluster.onecopy("credential authority switch").ok();
+    cluster.onecopy("credential authority retire").fails("shut out server 0;");
+
+    fs::copy(cluster.file().credentials.join("server-0.pem"), own).unwrap();
+    let thiefs = file_for(&cluster, &stolen);
+    let thief = Wire::open(&thiefs, ServerId(0), node(7, 1));
+    assert_eq!(cluster.onecopy("credential authority retire").json()["unconfirmed"], json!([]));
+    thief.expect_dismissal("retired authority");
+    for _ in 0..2 {
+        let greeting = Wire::greet(&thiefs, ServerId(0), Caller::Admin).receive();
+        assert!(matches!(&greeting, Greeting::Refused(why) if why.contains("retired authority")));
+        cluster.restart(server(0)).unwrap();
+        cluster.settle();
+    }
 }

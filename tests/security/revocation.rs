@@ -169,6 +169,27 @@ fn a_coordinator_that_restarts_alone_still_refuses_the_credential() {
 }
 
 #[test]
+fn a_coordinator_refuses_what_its_host_lists_and_passes_on_only_what_its_log_has() {
+    let mut cluster = cluster_with_volumes();
+    let listed = file_for(&cluster, &issue(&cluster, "admin carol").0);
+    let serial = listed.client_credential().unwrap().serial();
+    cluster.file().list_revocations(&[serial].into()).unwrap();
+    cluster.restart(Role::Coordinator(0)).unwrap();
+    let status = |file| Control::new(file).status_of(&cluster.file().coordinators[0]);
+    eventually("it names the cause", || {
+        status(&listed).problem.is_some_and(|it| it.contains("is revoked"))
+    });
+
+    let admin = serial_of(&cluster, Holder::first_admin());
+    let other = file_for(&cluster, &issue(&cluster, "admin mallory").0);
+    assert_eq!(Control::new(&other).unaware_of_revocation(admin).len(), 3);
+    assert!(status(cluster.file()).pid.is_some(), "a caller's word has locked the operator out");
+    cluster.restart(server(1)).unwrap();
+    cluster.settle();
+    assert!(!is_refused(&listed, ServerId(0)), "one host's list has spread");
+}
+
+#[test]
 fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
     let cluster = cluster_with_volumes();
     let (admin, first) = (serial_of(&cluster, Holder::first_admin()), &cluster.file().servers[0]);
@@ -178,7 +199,10 @@ fn only_an_administrator_makes_a_server_or_a_coordinator_refuse_a_credential() {
         let tool = ServerClient::connect(first.address.as_str(), first.id, &credential, PATIENCE);
         let answer = tool.unwrap().ask(&Query::Revoke(admin, Vec::new())).unwrap();
         assert!(matches!(answer, Answer::Unavailable(_)), "{answer:?}");
-        assert_eq!(Control::with_credential(&file, credential).announce_revocation(admin).len(), 3);
+        assert_eq!(
+            Control::with_credential(&file, credential).unaware_of_revocation(admin).len(),
+            3
+        );
     }
     let mut forger = Wire::open(&file, first.id, node(1, 1));
     forger.send(&(0x7e_u8, vec![admin]));

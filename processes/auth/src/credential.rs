@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use std::{fmt, thread};
 
 use onecopy_os::durable;
-use onecopy_os::sync::RwLock;
+use onecopy_os::sync::{Mutex, RwLock};
 use onecopy_wire::history::Epoch;
 use onecopy_wire::proof::Attestation;
 use onecopy_wire::version::{Build, ClusterVersion, Mismatch};
@@ -20,6 +20,7 @@ use onecopy_wire::{ClusterId, Serial};
 use rustls::{ClientConfig, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+use crate::proof::Notary;
 use crate::revocations::{Attested, Revocations};
 use crate::root::Root;
 use crate::tls::Settings;
@@ -54,11 +55,16 @@ pub enum Encryption {
 #[derive(Clone)]
 pub struct Credential(Arc<Shared>);
 
+/// A file's inode, and when it last changed.
+type Stamp = (u64, i64, i64);
+
 struct Shared {
     path: PathBuf,
     cluster: ClusterId,
     encryption: Encryption,
     settings: RwLock<Settings>,
+    /// Of the file that was last read.
+    stamp: Mutex<Option<Stamp>>,
     /// Every authority that it has ever trusted, as a handshake may outlast its settings.
     roots: RwLock<Vec<Root>>,
     revoked: RwLock<Revocations>,
@@ -73,32 +79,38 @@ impl Credential {
         cluster: ClusterId,
         encryption: Encryption,
     ) -> Result<Self, CredentialError> {
+        let stamp = Mutex::new(stamp_of(path));
         let (settings, revoked) = (read_current(path, cluster)?, RwLock::default());
         let (roots, settings) = (settings.roots.clone().into(), settings.into());
         let (epoch, version) = (RwLock::default(), ClusterVersion::FIRST.0.into());
         // It is read again later, when the process may have changed its directory.
         let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
-        let shared = Shared { path, cluster, encryption, settings, roots, revoked, epoch, version };
+        let shared =
+            Shared { path, cluster, encryption, settings, stamp, roots, revoked, epoch, version };
         Ok(Self(shared.into()))
     }
 
     /// From now on, new connections use whatever credential of the same name the file holds.
     pub fn follow_file(&self) -> io::Result<()> {
-        let (shared, mut seen) = (Arc::downgrade(&self.0), None);
+        let shared = Arc::downgrade(&self.0);
         let follow = move || {
             while let Some(shared) = shared.upgrade() {
-                let stamp = fs::metadata(&shared.path).ok();
-                let stamp = stamp.map(|it| (it.ino(), it.ctime(), it.ctime_nsec()));
-                if std::mem::replace(&mut seen, stamp) != stamp
-                    && let Err(error) = shared.reload()
-                {
-                    tracing::warn!("the old credential stays in use: {error}");
-                }
-                drop(shared);
+                Self(shared).refresh();
                 thread::sleep(RELOAD);
             }
         };
         onecopy_os::thread::spawn("credential", follow).map(drop)
+    }
+
+    /// Takes up its file's credential now, if that was replaced.
+    pub fn refresh(&self) {
+        let mut seen = self.0.stamp.lock();
+        let stamp = stamp_of(&self.0.path);
+        if std::mem::replace(&mut *seen, stamp) != stamp
+            && let Err(error) = self.0.reload()
+        {
+            tracing::warn!("the old credential stays in use: {error}");
+        }
     }
 
     /// The cluster that issued it.
@@ -114,6 +126,17 @@ impl Credential {
     /// What it would be revoked by.
     pub fn serial(&self) -> Serial {
         self.0.settings.read().pass.serial
+    }
+
+    /// What the authority that issued it would be retired by.
+    pub fn authority(&self) -> Option<Serial> {
+        let certificate = self.0.settings.read().notary.certificate.clone();
+        self.root_of(&certificate).map(Root::serial)
+    }
+
+    /// Refuses these credentials too, but neither stores nor attests that.
+    pub fn note_listed(&self, serials: &BTreeSet<Serial>) {
+        self.0.revoked.write().listed.extend(serials);
     }
 
     /// Takes these credentials as revoked from now on.
@@ -156,7 +179,7 @@ impl Credential {
     /// Who has signed it, if that one may revoke.
     fn attester(&self, signed: &Attestation) -> Option<Pass> {
         let statement = Attestation::statement(&signed.serials);
-        let signer = self.0.settings.read().notary.signer_of(&statement, &signed.signature)?;
+        let signer = self.signer_of(&statement, &signed.signature)?;
         let may_revoke = matches!(signer.holder, Holder::Coordinator(_) | Holder::Admin(_));
         (may_revoke && signed.serials.len() <= Attestation::MAX_SERIALS).then_some(signer)
     }
@@ -208,7 +231,7 @@ impl Credential {
     /// Whether a pass that was shown in a handshake still holds.
     pub fn check(&self, pass: &Pass) -> Result<(), AuthError> {
         let known = self.0.revoked.read();
-        if pass.root.is_some_and(|it| known.retired.contains(&it)) {
+        if known.has_retired_root(pass) {
             return Err(AuthError::Retired(pass.holder.clone()));
         }
         if known.covers(pass) {
@@ -230,8 +253,14 @@ impl Credential {
     /// The server that has signed this. A revoked credential counts, since what was signed before a
     /// rotation is still true.
     pub fn proving_server(&self, statement: &[u8], proof: &[u8]) -> Option<Pass> {
-        let signer = self.0.settings.read().notary.signer_of(statement, proof);
-        signer.filter(|pass| matches!(pass.holder, Holder::Server(_)))
+        self.signer_of(statement, proof).filter(|pass| matches!(pass.holder, Holder::Server(_)))
+    }
+
+    /// The file may still trust an authority that the cluster has retired.
+    fn signer_of(&self, statement: &[u8], proof: &[u8]) -> Option<Pass> {
+        let mut signer = self.0.settings.read().notary.signer_of(statement, proof)?;
+        signer.root = Some(self.root_of(Notary::certificate_in(proof)?)?);
+        (!self.0.revoked.read().has_retired_root(&signer)).then_some(signer)
     }
 
     /// The authority behind a certificate that a handshake has accepted.
@@ -299,6 +328,10 @@ impl fmt::Debug for Credential {
     }
 }
 
+fn stamp_of(path: &Path) -> Option<Stamp> {
+    fs::metadata(path).ok().map(|it| (it.ino(), it.ctime(), it.ctime_nsec()))
+}
+
 fn read_current(path: &Path, wanted: ClusterId) -> Result<Settings, CredentialError> {
     let (text, _) = read_private(path)?;
     let settings =
@@ -331,7 +364,8 @@ pub(crate) fn read_private(path: &Path) -> Result<(Vec<u8>, u32), CredentialErro
     }
 }
 
-/// Replaces a file in one step. At no moment can anyone but the caller and `owner` read it.
+/// Replaces a file in one step. At no moment can anyone read it but the caller, `owner`, and a
+/// group that could before.
 pub(crate) fn write_private(
     path: &Path,
     text: &str,

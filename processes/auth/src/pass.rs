@@ -205,7 +205,7 @@ pub struct Pass {
     pub holder: Holder,
     /// When it ends, in Unix seconds.
     expires: Option<u64>,
-    /// Who signed it, if it was shown in a handshake.
+    /// Who signed it, if it was shown in a handshake or a proof.
     #[serde(skip)]
     pub(crate) root: Option<Root>,
 }
@@ -228,6 +228,16 @@ impl Pass {
         let certificate = parse_certificate(certificate)?;
         let claims = certificate.get_extension_unique(&Oid::from(CLAIMS_OID).ok()?).ok()??;
         postcard::from_bytes(claims.value).ok()
+    }
+
+    /// Its serial and its authority's. Revoking either ends it.
+    pub fn serials(&self) -> [Serial; 2] {
+        [self.serial, self.root.map_or(self.serial, Root::serial)]
+    }
+
+    /// Whether these revocations end it.
+    pub fn is_among(&self, revoked: &BTreeSet<Serial>) -> bool {
+        self.serials().iter().any(|it| revoked.contains(it))
     }
 
     /// When it ends, if ever.

@@ -27,6 +27,10 @@ impl Notary {
         [&signature.expect("Ed25519 signs anything")[..], &self.certificate].concat()
     }
 
+    pub fn certificate_in(proof: &[u8]) -> Option<&[u8]> {
+        proof.get(SIGNATURE_BYTES..)
+    }
+
     /// Who signed `statement`, if the cluster's authority has issued that credential.
     pub fn signer_of(&self, statement: &[u8], proof: &[u8]) -> Option<Pass> {
         let (signature, certificate) = proof.split_at_checked(SIGNATURE_BYTES)?;

@@ -3,6 +3,8 @@
 //! The word of the coordinators and of administrators stands for good. A server's is only hearsay,
 //! which must show one of their signatures, or a stolen server's key could lock the operator out.
 //! It is neither stored nor passed on, as the signer's key may be a revoked one.
+//!
+//! An authority is retired by revoking its [`Root::serial`].
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,6 +27,8 @@ pub(crate) type Attested = (BTreeSet<Serial>, Attestation);
 #[derive(Default)]
 pub(crate) struct Revocations {
     pub certain: BTreeSet<Serial>,
+    /// What its host lists. That is not passed on, so a wrong list harms only its own host.
+    pub listed: BTreeSet<Serial>,
     /// The authorities that its credential's file has stopped trusting.
     pub retired: Vec<Root>,
     /// By the credential that said so, its server and what it called revoked.
@@ -37,9 +41,17 @@ pub(crate) struct Revocations {
 }
 
 impl Revocations {
+    fn has(&self, serial: Serial) -> bool {
+        self.certain.contains(&serial) || self.listed.contains(&serial)
+    }
+
+    pub fn has_retired_root(&self, pass: &Pass) -> bool {
+        pass.root.is_some_and(|it| self.retired.contains(&it) || self.has(it.serial()))
+    }
+
     pub fn note_hearsay(&mut self, teller: &Pass, signer: Serial, serials: BTreeSet<Serial>) {
         let Holder::Server(server) = teller.holder else { return };
-        if self.certain.contains(&signer) {
+        if self.has(signer) {
             return;
         }
         let (_, told) = self.hearsay.entry(teller.serial).or_insert((server, BTreeSet::new()));
@@ -72,7 +84,7 @@ impl Revocations {
     pub fn attested(&self) -> Vec<Attested> {
         let mut all = Vec::from_iter(self.attestations.values());
         all.sort_by_key(|(signer, _)| {
-            let is_rejected = signer.has_expired() || self.certain.contains(&signer.serial);
+            let is_rejected = signer.has_expired() || signer.is_among(&self.certain);
             (is_rejected, signer.expires().map(Reverse))
         });
         let mut left = self.certain.clone();
@@ -84,15 +96,13 @@ impl Revocations {
     }
 
     pub fn covers(&self, pass: &Pass) -> bool {
-        if self.certain.contains(&pass.serial) {
+        if self.has(pass.serial) {
             return true;
         }
         let mut accusers = self
             .hearsay
             .iter()
-            .filter(|(teller, (_, told))| {
-                told.contains(&pass.serial) && !self.certain.contains(teller)
-            })
+            .filter(|(teller, (_, told))| pass.is_among(told) && !self.has(**teller))
             .map(|(_, &(server, _))| server);
         let Some(first) = accusers.next() else { return false };
         match pass.holder {

@@ -1,6 +1,7 @@
 //! Tells one authority from another. A cluster's all have the same name.
 
 use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
+use onecopy_wire::Serial;
 
 use crate::pass::parse_certificate;
 
@@ -13,6 +14,11 @@ impl Root {
     pub fn of(certificate: &[u8]) -> Option<Self> {
         let parsed = parse_certificate(certificate)?;
         parsed.public_key().subject_public_key.data[..].try_into().ok().map(Self)
+    }
+
+    /// What it is retired by, in the list of revoked credentials.
+    pub fn serial(self) -> Serial {
+        Serial(u64::from_be_bytes(*self.0.first_chunk().expect("it has 32 bytes")))
     }
 
     pub fn has_signed(self, certificate: &[u8]) -> bool {

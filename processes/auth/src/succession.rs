@@ -2,12 +2,14 @@
 //!
 //! Any two files of neighbouring steps accept each other. Each step can be run again after a crash.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs;
 use std::path::PathBuf;
 
 use onecopy_os::durable;
 use onecopy_wire::Serial;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 
 use crate::authority::{BOTH_FILE, KEY_FILE, new_key};
 use crate::credential::{read_private, write_private};
@@ -23,9 +25,9 @@ pub struct Succession(pub Authority);
 
 /// What a step leaves to hand out.
 pub struct Files {
-    /// The credentials' files.
+    /// The valid credentials' files.
     pub written: Vec<PathBuf>,
-    /// Those who were issued one that has not expired, and whose file is not in the directory.
+    /// Those who have a valid credential, and no valid file with the same rights in the directory.
     pub missing: Vec<Holder>,
 }
 
@@ -39,7 +41,7 @@ struct Held {
 
 impl Succession {
     /// Makes the new authority, and has every file trust it too.
-    pub fn add(self) -> Result<Files, CredentialError> {
+    pub fn add(self, revoked: &BTreeSet<Serial>) -> Result<Files, CredentialError> {
         let Self(old @ Authority { dir, cluster, owner, .. }) = &self;
         let _lock = old.lock()?;
         if !self.has(NEXT_KEY_FILE) {
@@ -51,7 +53,7 @@ impl Succession {
         let both =
             old.issuer.pem() + &Authority::open_key(dir, NEXT_KEY_FILE, *cluster)?.issuer.pem();
         write_private(&dir.join(BOTH_FILE), &both, Some(*owner))?;
-        self.have_all_trust(&both)
+        self.files(self.have_all_trust(&both)?, revoked)
     }
 
     /// Has the new authority issue each credential again, unless it is `revoked` or has expired.
@@ -78,32 +80,48 @@ impl Succession {
         held.retain(|it| !revoked.contains(&it.pass.serial));
         let old = held.iter().filter(|it| !register::is_signed_by(new.root(), &it.text));
         new.0.write_owned(&Vec::from_iter(old.map(|it| (it.pass.renewed(), it.owner))))?;
-        new.files(held)
+        new.files(held, revoked)
+    }
+
+    /// What the old authority is revoked by. It fails unless [`Self::retire`] is due.
+    pub fn retiring(&self, revoked: &BTreeSet<Serial>) -> Result<Serial, CredentialError> {
+        self.left_behind(revoked)?;
+        let both = self.0.trusted()?;
+        let roots = CertificateDer::pem_slice_iter(both.as_bytes()).flatten();
+        let old = roots.filter_map(|it| Root::of(&it)).find(|&it| it != self.root());
+        let (path, cause) = (self.0.dir.join(BOTH_FILE), "it lacks the old authority".into());
+        old.map(Root::serial).ok_or(CredentialError::Damaged { path, cause })
+    }
+
+    /// The files that `switch` has not renewed, none of which is valid.
+    fn left_behind(&self, revoked: &BTreeSet<Serial>) -> Result<Vec<Held>, CredentialError> {
+        // The last act of `retire` is to remove that file. Without one, it would retire nothing.
+        if !self.has(BOTH_FILE) {
+            return Err(CredentialError::StepNotDue("add"));
+        }
+        let is_new = |it: &Held| register::is_signed_by(self.root(), &it.text);
+        let left = Vec::from_iter(self.held()?.into_iter().filter(|it| !is_new(it)));
+        if self.has(NEXT_KEY_FILE) || left.iter().any(|it| is_valid(&it.pass, revoked)) {
+            return Err(CredentialError::StepNotDue("switch"));
+        }
+        Ok(left)
     }
 
     /// Has every file of the new authority trust that alone.
     pub fn retire(self, revoked: &BTreeSet<Serial>) -> Result<Files, CredentialError> {
         let Self(new @ Authority { dir, owner, .. }) = &self;
         let _lock = new.lock()?;
-        // Its last act is to remove that file. Without one, it would retire nothing.
-        if !self.has(BOTH_FILE) {
-            return Err(CredentialError::StepNotDue("add"));
-        }
-        let is_new = |it: &Held| register::is_signed_by(self.root(), &it.text);
-        let left = Vec::from_iter(self.held()?.into_iter().filter(|it| !is_new(it)));
-        let is_valid = |it: &Held| !it.pass.has_expired() && !revoked.contains(&it.pass.serial);
-        if self.has(NEXT_KEY_FILE) || left.iter().any(is_valid) {
-            return Err(CredentialError::StepNotDue("switch"));
-        }
+        let left = self.left_behind(revoked)?;
         // They would come back into the register.
         let retired = |path: &PathBuf| fs::rename(path, path.with_added_extension("retired"));
         for Held { path, .. } in left {
             retired(&path).map_err(|cause| CredentialError::Write { path, cause })?;
         }
+        // The register is about to forget those that were not renewed.
+        let files = self.files(self.have_all_trust(&new.issuer.pem())?, revoked)?;
         let mut register = Register::read(dir)?;
         register.keep_only(self.root());
         register.save(dir, *owner)?;
-        let files = self.have_all_trust(&new.issuer.pem())?;
         let path = dir.join(BOTH_FILE);
         fs::remove_file(&path).map_err(|cause| CredentialError::Write { path, cause })?;
         Ok(files)
@@ -117,14 +135,14 @@ impl Succession {
         Root::of(self.0.issuer.der()).expect("its key is Ed25519")
     }
 
-    fn have_all_trust(&self, authorities: &str) -> Result<Files, CredentialError> {
+    fn have_all_trust(&self, authorities: &str) -> Result<Vec<Held>, CredentialError> {
         let held = self.held()?;
         for Held { path, text, owner, .. } in &held {
             let (own, rest) = text.split_once(END).expect("it has a certificate");
             let key = rest.rsplit(END).next().unwrap_or(rest).trim_start();
             write_private(path, &format!("{own}{END}\n{authorities}{key}"), Some(*owner))?;
         }
-        self.files(held)
+        Ok(held)
     }
 
     /// The files that have their holders' usual names.
@@ -147,11 +165,23 @@ impl Succession {
         Ok(all)
     }
 
-    fn files(&self, held: Vec<Held>) -> Result<Files, CredentialError> {
-        let issued = self.0.issued()?.into_iter().filter(|it| !it.has_expired());
-        let mut missing = BTreeMap::from_iter(issued.map(|it| (it.holder.file_name(), it.holder)));
-        missing.retain(|name, _| !self.has(name));
-        let written = held.into_iter().map(|it| it.path).collect();
-        Ok(Files { written, missing: missing.into_values().collect() })
+    /// A name's file may be a revoked mistake, while an earlier credential of that name is in use.
+    fn files(
+        &self,
+        mut held: Vec<Held>,
+        revoked: &BTreeSet<Serial>,
+    ) -> Result<Files, CredentialError> {
+        held.retain(|it| is_valid(&it.pass, revoked));
+        let mut missing = Vec::new();
+        for Pass { holder, .. } in self.0.issued()?.into_iter().filter(|it| is_valid(it, revoked)) {
+            if !missing.contains(&holder) && held.iter().all(|it| it.pass.holder != holder) {
+                missing.push(holder);
+            }
+        }
+        Ok(Files { written: held.into_iter().map(|it| it.path).collect(), missing })
     }
+}
+
+fn is_valid(pass: &Pass, revoked: &BTreeSet<Serial>) -> bool {
+    !pass.has_expired() && !revoked.contains(&pass.serial)
 }

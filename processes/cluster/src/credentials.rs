@@ -82,7 +82,6 @@ impl ClusterFile {
             (None, None) => self.credentials.join(Holder::first_admin().file_name()),
         };
         let credential = self.load_credential(&path)?;
-        credential.note_revoked(&self.listed_revocations());
         match credential.holder() {
             holder if !holder.is_member() => Ok(credential),
             found => {
@@ -92,7 +91,7 @@ impl ClusterFile {
         }
     }
 
-    /// Lists `revoked` among the credentials, so that the commands and nodes that use this directory
+    /// Lists `revoked` among the credentials, so that the processes that start with this directory
     /// refuse them before any coordinator has answered.
     pub fn list_revocations(&self, revoked: &BTreeSet<Serial>) -> io::Result<()> {
         let lock = fs::File::open(&self.credentials)?;
@@ -113,6 +112,7 @@ impl ClusterFile {
     fn load_credential(&self, path: &Path) -> Result<Credential, CredentialError> {
         let credential = Credential::load(path, self.id, self.encryption)?;
         credential.note_revoked(&self.revoked);
+        credential.note_listed(&self.listed_revocations());
         Ok(credential)
     }
 }

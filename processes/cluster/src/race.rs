@@ -90,7 +90,8 @@ impl Racers {
     }
 
     pub fn credential(&self) -> Result<Credential, ControlError> {
-        self.credential.clone().map_err(ControlError::Rejected)
+        // A command may run for longer than a rotation takes.
+        self.credential.clone().inspect(Credential::refresh).map_err(ControlError::Rejected)
     }
 
     pub fn call(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {

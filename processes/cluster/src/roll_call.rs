@@ -94,9 +94,8 @@ impl Control {
         all
     }
 
-    /// Makes each coordinator refuse a revoked credential, even one that is cut from the others.
-    /// Returns those that may accept it all the same, now or after a restart, and why.
-    pub fn announce_revocation(&self, serial: Serial) -> Vec<(u32, String)> {
+    /// The coordinators that may still accept a revoked credential, now or after a restart, and why.
+    pub fn unaware_of_revocation(&self, serial: Serial) -> Vec<(u32, String)> {
         let roster = &self.racers.roster;
         let tell = |entry: &CoordinatorEntry| {
             let credential = self.racers.credential().map_err(|it| it.to_string())?;

@@ -149,7 +149,7 @@ impl Roster {
     /// Most of the known set may be gone, so the set that it names counts too. One key cannot be a
     /// majority of that.
     fn is_vouched_for(&self, state: &State, report: &Report) -> bool {
-        let vouches = |other: &Report| !other.revoked.contains(&report.pass.serial);
+        let vouches = |other: &Report| !report.pass.is_among(&other.revoked);
         let named = &report.voter_set;
         state.has_majority(&state.newest, vouches)
             || state.may_be_next(named) && state.has_majority(named, vouches)

@@ -113,7 +113,6 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Builds => Ok(Answer::Builds(builds::seen_by(node))),
         Call::LastHeard(server) => Ok(Answer::LastHeard(node.heartbeats.age(server))),
         Call::Refuse(serial) => {
-            node.credential.note_revoked(&[serial].into());
             let is_logged = node.machine.ledger.borrow().state.map().revoked.contains(&serial);
             Ok(Answer::Refusing { is_logged })
         }

@@ -19,9 +19,12 @@ use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::task::coop::consume_budget;
 use tokio::time::error::Elapsed;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::permits::Permit;
+
+/// How often a tunnel's caller is checked, whose messages this process cannot see.
+const TUNNEL_CHECK: Duration = Duration::from_millis(250);
 
 /// The other side must take a frame in this time.
 const SEND_PATIENCE: Duration = Duration::from_secs(10);
@@ -132,21 +135,30 @@ impl Framed {
         self.framer.version()
     }
 
-    /// Joins it to `other`, until either hangs up. The caller must have sent nothing ahead.
+    /// Joins it to `other`, until either hangs up or the caller's credential ends. The caller must
+    /// have sent nothing ahead.
     pub async fn pass_bytes(&mut self, mut other: TcpStream) -> Result<(), Ended> {
         for stream in [&self.stream, &other] {
             socket::limit_unsent(stream)?;
             socket::end_when_dead(stream)?;
         }
+        let (own, caller) = (self.framer.channel().credential().clone(), self.peer().clone());
+        let refused = async {
+            while own.check(&caller).is_ok() {
+                sleep(TUNNEL_CHECK).await;
+            }
+        };
         let (mut from_caller, mut to_caller) = self.stream.split();
         let (mut from_other, mut to_other) = other.split();
         let passed = async {
             tokio::select! {
                 out = tokio::io::copy(&mut from_caller, &mut to_other) => out,
                 back = tokio::io::copy(&mut from_other, &mut to_caller) => back,
+                () = refused => Ok(0),
             }
         };
-        Ok(unless_displaced(self.permit.as_ref(), passed).await?.map(drop)?)
+        unless_displaced(self.permit.as_ref(), passed).await??;
+        Ok(own.check(&caller)?)
     }
 
     /// The process at the other end, and what it runs.

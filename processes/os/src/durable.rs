@@ -1,9 +1,9 @@
 //! Changes to small files and to directories. Each is on the disk when its call returns, and a
 //! crash before then leaves either the old state or the new.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, OpenOptions, Permissions};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, fchown};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt, PermissionsExt, fchown};
 use std::path::{self, Path};
 use std::thread;
 use std::time::Duration;
@@ -39,8 +39,14 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
 }
 
 /// The same for a file that only its owner may read, who is `owner` if the caller may give it away.
+/// One that was shared with a group stays so.
 pub fn replace_private(path: &Path, contents: &[u8], owner: Option<u32>) -> io::Result<()> {
+    // A file that everyone could read was shared with nobody on purpose.
+    let shared = path.metadata().ok().filter(|it| it.mode() & 0o006 == 0);
     replace_with(path, 0o600, |draft| {
+        if let Some(old) = shared.filter(|it| fchown(&*draft, None, Some(it.gid())).is_ok()) {
+            draft.set_permissions(Permissions::from_mode(0o600 | old.mode() & 0o060))?;
+        }
         let _ = fchown(&*draft, owner, None);
         draft.write_all(contents)
     })

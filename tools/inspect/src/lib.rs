@@ -55,7 +55,7 @@ pub use self::locate::{CachedCopy, Holder, Location, Tier, locate, locate_among}
 pub use self::lost_blocks::{LostBlocks, heirs_of, lost_blocks};
 pub use self::partner_disks::{PartnerDisks, partner_disks};
 pub use self::placement::Placement;
-pub use self::revocation::{spread_revocation, with_servers_revocations};
+pub use self::revocation::{spread_revocation, still_under, with_servers_revocations};
 pub use self::rewrites::{Lag, lags};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{LaneReport, ServerReport, ServerState};

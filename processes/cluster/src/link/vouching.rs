@@ -32,8 +32,8 @@ struct State {
 
 struct Doubt {
     since: Time,
-    /// The credential of the last to have served the node.
-    server: Serial,
+    /// The serials of the last to have served the node, and of its authority.
+    server: [Serial; 2],
     /// That server, or the relay through which the node reaches it.
     first_hop: ServerEntry,
     is_final: bool,
@@ -42,7 +42,7 @@ struct Doubt {
 impl Vouching {
     /// Whether the node may still be served. Call it at each tick, with a server that has served it
     /// since the last, and the first hop to that.
-    pub fn review(&self, now: Time, served_by: Option<(Serial, &ServerEntry)>) -> bool {
+    pub fn review(&self, now: Time, served_by: Option<([Serial; 2], &ServerEntry)>) -> bool {
         let mut state = self.0.lock();
         if let Some((server, hop)) = served_by.filter(|_| now > state.majority_heard + SILENCE) {
             let (since, is_final) =
@@ -55,7 +55,7 @@ impl Vouching {
             tracing::warn!(
                 "a server's credential {} may be revoked, as no majority of the coordinators vouches for it; \
                  calls wait until one is heard",
-                doubt.server
+                doubt.server[0]
             );
         }
         !doubt.is_final
@@ -91,7 +91,7 @@ impl Shared {
         if let Some((server, hop)) = doubted
             && let Ok(revoked) =
                 connection::revoked_through(&self.credential, to, &hop, after(TUNNEL_TIME))
-            && !revoked.contains(&server)
+            && !server.iter().any(|it| revoked.contains(it))
         {
             self.note_voucher(to.id);
         }
