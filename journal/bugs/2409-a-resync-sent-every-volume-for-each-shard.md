@@ -1,0 +1,21 @@
+# 2409, 3303 and 3304: a resync sent every volume for each shard
+
+**Found by** independent tests of replicas (2409) and of overload (3303, 3304) in 0.6.0.
+
+**How it showed.** With 24 replicas between clusters of 4,096 shards, or with 4,000 volumes, a restarted server never came back in sync. With fewer shards it did, and its partner passed the bound on memory.
+
+**Cause.** Two products. Each shard's `SyncEnd` carried all of `Volumes`, which overflowed the link's outbox. And each replica's line in `Volumes` has a version for each shard of both clusters, so one list overflowed a frame.
+
+**Fix.** A link carries each revision once, as `SyncVolumes`, and a shard's resync ends with `SyncEndAt`, which names the revision. The newcomer adopts the list only at such an end, so it trusts no sender that it did not trust before.
+It completes only if it then has that revision. And a lane drops the replicas' bases from every list that it adopts, so it sends them to no partner and no node.
+
+| option | why it lost |
+|---|---|
+| Name the revision, and let the newcomer wait for the coordinators' list | A resync would need the coordinators at its end, and a new waiting state |
+| Send the old message with an empty list from the second shard on | The first may be dropped for an old term, and the rest would then end without any list |
+| Adopt the list as it arrives | It may be from a copy of the cluster. Only a resync's term shows that it is not |
+
+**Tests.** backups/replicas_keep_a_restarted_server_from_resyncing.py and limits/resync_sends_every_volume_for_each_shard.py. The simulator runs the new messages in version 8, and the old one in its upgrades.
+
+**Cost.** Two new messages. Until the finalize each shard still gets the whole list, though without the bases.
+A server that is cut from the coordinators stores its partner's list without bases. If a restore goes by that list, each replica's next round is a full one.
