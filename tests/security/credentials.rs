@@ -122,6 +122,8 @@ fn a_revoked_credential_loses_its_connections_and_stays_out_after_a_restart() {
     assert!(list.lines().any(|line| line.starts_with(&serial) && line.ends_with("revoked")));
 
     cluster.stop();
+    // The processes' own directories must have it.
+    fs::remove_file(cluster.file().credentials.join("revoked.txt")).unwrap();
     cluster.start_all().unwrap();
     cluster.settle();
     for line in ["volume list", "status", "status --wait 1h"] {

@@ -155,7 +155,7 @@ fn the_command_names_each_process_that_it_cannot_reach() {
 fn a_coordinator_that_restarts_alone_still_refuses_the_credential() {
     let mut cluster = cluster_with_volumes();
     let (path, serial) = issue(&cluster, "admin carol");
-    cluster.onecopy(&format!("credential revoke {serial}")).ok();
+    revoke_elsewhere(&cluster, Serial(u64::from_str_radix(&serial, 16).unwrap()));
     (0..3).for_each(|id| cluster.kill(Role::Coordinator(id)));
     cluster.restart(Role::Coordinator(0)).unwrap();
     let status = |file| Control::new(file).status_of(&cluster.file().coordinators[0]);
