@@ -47,7 +47,7 @@ class SecondSite:
 
     def replicate(self, name: str, source: Path, target: Path) -> int:
         """Plays rounds, of which the last is cut short. Gives a time before the start of the last whole one."""
-        words, whole = ("volume", "replicate", name, "--cluster", source, "--to", target), 0
+        words, whole = ("volume", "replicate", name, "--cluster", source, "--to", target, "--yes"), 0
         for _ in range(self.dice.randint(1, 2)):
             whole = time.monotonic_ns()
             self.stage.insist(*words, interrupt=self.family.patience(), promise="SS1")
@@ -86,7 +86,7 @@ class SecondSite:
         stage.snapshots.append(promoted := Snapshot(f"the promoted {name}", since, start, pages, "SS1"))
         stage.beginnings.append(Beginning(life := stage.number("v"), values_of(promoted), start, time.monotonic_ns()))
         self.node("tenant", member, life)
-        if not self.cluster.run("volume", "replicate", name, "--to", self.file)[0]:
+        if not self.cluster.run("volume", "replicate", name, "--to", self.file, "--yes")[0]:
             raise Broken(f"SS3: the first site has overwritten the promoted {name}")
         self.node("sweep", member, life)
 

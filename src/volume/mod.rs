@@ -11,6 +11,7 @@ mod raw;
 mod replicate;
 mod rewriter;
 pub mod rollback;
+mod room;
 mod show;
 mod shrink;
 mod source;
@@ -26,10 +27,9 @@ use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use onecopy_auth::Right;
 use onecopy_client::{Access, EngineOptions, EngineVolume, Error, Failure, Page, Request};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
-use onecopy_cluster::{ClusterFile, Control, parse_size};
-use onecopy_map_rules::check_open;
+use onecopy_cluster::{ClusterFile, Control, Refusal, parse_size};
 use onecopy_wire::BLOCK_SIZE;
-use onecopy_wire::map::{Share, Volume};
+use onecopy_wire::map::{Share, Volume, Volumes};
 
 pub use self::show::date;
 use crate::global::Global;
@@ -187,6 +187,11 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         flags: rollback::Flags,
+        /// Go ahead without asking, though rounds still run, or none has ended since it was a source
+        // Lets a script go on; no gain was measured. Off, as the other cluster may then have writes
+        // that this lacks. Give it for a drill. See journal/tokens-for-closed-volumes.md.
+        #[arg(long, short)]
+        yes: bool,
     },
     /// Delete a volume and its data
     Delete {
@@ -244,7 +249,9 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::Export(options) => return export::run(&options, &file, global),
         Command::Import(options) => return import::run(&options, &file, global),
         Command::Replicate(options) => return replicate::run(&options, global),
-        Command::Promote { name, flags } => return rollback::promote(&file, &name, &flags, global),
+        Command::Promote { name, flags, yes } => {
+            return rollback::promote(&file, &name, (&flags, yes), global);
+        }
         Command::VerifyBackup { .. } => unreachable!("it has run without a cluster"),
         Command::Create { name, blocks, compression } => {
             ("created", compression.apply(&control, control.create_volume(&name, blocks)?)?)
@@ -280,9 +287,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
             ("resized", shrink::finish(&file, &control, resized)?)
         }
         Command::Detach { name, take_over } => {
-            let volume = control.volume(&name)?;
-            check_open(&control.volumes()?, volume.id)?;
-            ("detached", detach(&file, volume, take_over)?)
+            ("detached", detach(&file, &control.volumes()?, &name, take_over)?)
         }
         Command::ForgetClients { name, yes } => {
             let volume = control.volume(&name)?;
@@ -314,13 +319,16 @@ fn resize(control: &Control, volume: &Volume, blocks: u64, is_agreed: bool) -> R
 }
 
 /// It attaches first: only an attachment that has started knows that no older one trusts its buffers.
-fn detach(file: &ClusterFile, volume: Volume, take_over: bool) -> Result<Volume> {
-    if volume.attachment.is_some() {
-        let access = if take_over { Access::TakeOver } else { Access::Exclusive };
+fn detach(file: &ClusterFile, volumes: &Volumes, name: &str, take_over: bool) -> Result<Volume> {
+    let volume = volumes.named(name).ok_or_else(|| Refusal::NoSuchVolume(name.into()))?;
+    let access = if take_over { Access::TakeOver } else { Access::Exclusive };
+    if volumes.closure(volume.id).is_some() {
+        rollback::give_up(file, volumes, volume, access)?;
+    } else if volume.attachment.is_some() {
         let options = EngineOptions { access, ..EngineOptions::default() };
         EngineVolume::open_by_id(file, volume.id, options)?.detach()?;
     }
-    Ok(Volume { attachment: None, ..volume })
+    Ok(Volume { attachment: None, ..volume.clone() })
 }
 
 fn chunks(mut blocks: impl Iterator<Item = u64>, size: usize) -> impl Iterator<Item = Vec<u64>> {

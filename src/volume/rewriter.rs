@@ -1,152 +1,257 @@
 //! Writes to a closed volume until it equals a snapshot, for a rollback or a replica.
 //!
 //! Each block is written forward, so versions only rise, and other snapshots and bases stay good.
+//! Every order and write carries the token that closing gave, so all fail once another tool has it.
 
 use std::sync::mpsc;
 use std::thread;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use onecopy_client::{Access, Attached, Page, Placement, Request, Version, Volume};
-use onecopy_cluster::{ClusterFile, Control};
-use onecopy_map_rules::RewriteEdit;
+use anyhow::{Result, ensure};
+use onecopy_client::{Access, Attached, Error, Failure, Page, Placement, Request, Version, Volume};
+use onecopy_cluster::{ClusterFile, Control, Refusal};
+use onecopy_inspect::name_some;
+use onecopy_map_rules::{CloseFor, RewriteEdit, RewriteStep, Seen, check_rewrites};
+use onecopy_protocol::timing::{HEARTBEAT, LEASE};
+use onecopy_wire::attachment::Attachment;
+use onecopy_wire::map::Volumes;
 use onecopy_wire::{BLOCK_SIZE, NodeId, ZERO_BLOCK, map};
 use roaring::RoaringTreemap;
 
-use super::{BATCH, PRIMARY_TIMEOUT, chunks, progress, scan, shrink};
+use super::{BATCH, PRIMARY_TIMEOUT, chunks, progress, shrink};
+use crate::output::remark;
 
-/// A block of the snapshot that is being copied.
-#[derive(Debug, thiserror::Error)]
-#[error("block {0} is damaged on every disk in service; see `onecopy status`")]
-pub struct Unreadable(u64);
+/// The volumes of a cluster in which a tool can close one.
+pub fn volumes_of(file: &ClusterFile) -> Result<Volumes> {
+    let map = Control::new(file).map()?;
+    check_rewrites(map.version)?;
+    Ok(map.volumes)
+}
 
-pub struct Rewriter {
-    pub file: ClusterFile,
-    pub control: Control,
-    pub record: map::Volume,
+/// A tool's node, and what it saw of the volume that it is about to close.
+pub struct Closer {
+    file: ClusterFile,
+    record: map::Volume,
+    seen: Seen,
     volume: Volume,
 }
 
-impl Rewriter {
-    pub fn new(file: &ClusterFile, record: &map::Volume) -> Result<Self> {
-        let (volume, control) = (crate::block::open_again(file, record)?, Control::new(file));
-        Ok(Self { file: file.clone(), control, record: record.clone(), volume })
+impl Closer {
+    /// `volumes` is the list by which the tool decides.
+    pub fn new(file: &ClusterFile, volumes: &Volumes, record: &map::Volume) -> Result<Self> {
+        let (volume, seen) =
+            (crate::block::open_again(file, record)?, Seen::of(volumes, record.id));
+        Ok(Self { file: file.clone(), record: record.clone(), seen, volume })
     }
 
     pub fn node(&self) -> NodeId {
         self.volume.client().id()
     }
 
-    /// Closes a volume that users can open, unless an engine runs on it. `prepare` runs once nobody
-    /// else can write, and gives the step. If that fails, the volume is open as before.
-    pub fn close<T>(
-        &mut self,
-        prepare: impl FnOnce(&Self) -> Result<(RewriteEdit, T)>,
-    ) -> Result<Attached> {
-        let attached = self.attach(Access::Exclusive)?;
-        match prepare(self).and_then(|(edit, _needed)| self.step(edit)) {
-            Ok(()) => Ok(attached),
-            Err(error) => {
-                let _ = self.open(&attached);
-                Err(error)
+    /// Whether the node that has the volume goes on running for so long.
+    pub fn is_occupied_for(&self, time: Duration) -> Result<bool> {
+        let began = Instant::now();
+        loop {
+            match Attached::look(&self.volume, Access::Exclusive, PRIMARY_TIMEOUT) {
+                Err(Error::Attached(_)) if began.elapsed() < time => thread::sleep(HEARTBEAT),
+                Err(Error::Attached(_)) => return Ok(true),
+                looked => return Ok(looked.map(|()| false)?),
             }
         }
     }
 
-    /// Takes a closed volume from whichever tool had it. That can write nothing more.
-    pub fn take_over(&mut self, edit: RewriteEdit) -> Result<Attached> {
-        self.step(edit)?;
-        self.attach(Access::TakeOver)
+    /// Returns once nobody else can use the volume. Unless `access` takes over, it refuses while an
+    /// engine or a tool runs on that.
+    pub fn close(self, purpose: CloseFor, access: Access) -> Result<Rewriter> {
+        let (node, Self { file, record, seen, volume }) = (self.node(), self);
+        Attached::look(&volume, access, PRIMARY_TIMEOUT)?;
+        let control = Control::new(&file);
+        let record = control.rewrite(&record, node, RewriteEdit::Close(purpose, seen))?;
+        let token = record.attachment.expect("a closed volume is attached");
+        let rewriter = Rewriter { file, control, record, volume, token };
+        let taken_up = Attached::take_up(&rewriter.file, &rewriter.volume, token, PRIMARY_TIMEOUT);
+        taken_up.map_err(|error| rewriter.advise(error.into()))?;
+        Ok(rewriter)
+    }
+}
+
+/// A tool that has closed a volume.
+pub struct Rewriter {
+    pub file: ClusterFile,
+    pub control: Control,
+    pub record: map::Volume,
+    volume: Volume,
+    token: Attachment,
+}
+
+impl Rewriter {
+    pub fn node(&self) -> NodeId {
+        self.token.node
     }
 
-    /// Ends a rollback.
-    pub fn open(&self, attached: &Attached) -> Result<()> {
-        self.volume.client().close();
-        Ok(attached.release()?)
+    /// A list in which the volume is still this tool's.
+    pub fn volumes(&self) -> Result<Volumes> {
+        let (volumes, name) = (self.control.volumes()?, || self.record.name.clone());
+        ensure!(volumes.by_id.contains_key(&self.record.id), Refusal::VolumeDeleted(name()));
+        ensure!(volumes.attachment(self.record.id) == Some(self.token), Refusal::TakenOver(name()));
+        Ok(volumes)
     }
 
-    pub fn step(&mut self, edit: RewriteEdit) -> Result<()> {
-        self.record = self.control.rewrite(&self.record, self.node(), edit)?;
+    /// The real cause of an error, if the volume is no longer this tool's.
+    pub fn explain(&self, error: anyhow::Error) -> anyhow::Error {
+        self.volumes().err().filter(|it| it.is::<Refusal>()).unwrap_or(error)
+    }
+
+    /// The same, and else it says how to go on. A rollback that is run again on an open volume would
+    /// discard new writes, so this never advises that.
+    pub fn advise(&self, error: anyhow::Error) -> anyhow::Error {
+        let name = &self.record.name;
+        match self.volumes() {
+            Ok(_) => error.context(format!(
+                "{name} stays closed until the same command is run again and finishes"
+            )),
+            Err(lost) if lost.is::<Refusal>() => lost,
+            Err(_) => error.context(format!(
+                "this may have finished; run it again if `onecopy status` warns that {name} is closed"
+            )),
+        }
+    }
+
+    pub fn step(&mut self, step: RewriteStep) -> Result<()> {
+        self.order(step)?;
         // The node's requests then wait at a server that has yet to hear of it.
         self.volume.confirmed_blocks()?;
         Ok(())
     }
 
-    /// Fails if the volume could not grow to this size.
-    pub fn prepare_to_fit(&self, blocks: u64) -> Result<()> {
-        let volumes = self.control.volumes()?;
-        match volumes.by_id.get(&self.record.id).filter(|it| blocks > it.blocks) {
-            Some(volume) => shrink::clear_for_growth(&self.file, &self.control, volume),
-            None => Ok(()),
-        }
-    }
-
-    /// Gives the volume this size, and finishes any shrink.
-    pub fn fit(&mut self, blocks: u64) -> Result<()> {
-        // An earlier tool may have stopped in one, and `volume resize` refuses a closed volume.
-        self.finish_shrink()?;
-        if blocks != self.record.blocks {
-            self.prepare_to_fit(blocks)?;
-            self.step(RewriteEdit::Refit(blocks))?;
-            self.finish_shrink()?;
+    /// Takes a step that opens the volume. All writes must have ended.
+    pub fn open(&mut self, step: RewriteStep) -> Result<()> {
+        self.order(step)?;
+        self.volume.client().close();
+        if let Err(error) = Attached::await_release(&self.file, &self.volume) {
+            let name = &self.record.name;
+            remark(format!("{name} is open, but not every server has confirmed that: {error}"));
         }
         Ok(())
     }
 
-    /// Those of its blocks that a read or the scrub has found lost.
-    pub fn lost_blocks(&self) -> Result<RoaringTreemap> {
-        let file = self.file.as_of(&self.control.map()?);
-        let mut lost = onecopy_inspect::lost_blocks(&file).by_volume;
-        let mut own = lost.remove(&self.record.id).unwrap_or_default();
-        own.remove_range(self.record.blocks..);
-        Ok(own)
+    /// Runs `begin`, which gives a whole volume its goal. If that fails, the volume is open as before.
+    pub fn begin_or_give_up<T>(&mut self, begin: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        // The map refuses to give up if the volume has a goal after all.
+        begin(self).map_err(|error| match self.open(RewriteStep::GiveUp) {
+            Ok(()) => error,
+            Err(_) => self.advise(error),
+        })
     }
 
-    /// Discards `blocks`, and waits until the primaries know of the room.
+    fn order(&mut self, step: RewriteStep) -> Result<()> {
+        let edit = RewriteEdit::Step(self.token, step);
+        self.record = self.control.rewrite(&self.record, self.node(), edit)?;
+        Ok(())
+    }
+
+    /// Call it before a step that gives the volume this size.
+    pub fn prepare_to_grow(&mut self, blocks: u64) -> Result<()> {
+        if blocks > self.record.blocks {
+            // `volume resize` refuses a closed volume, so nobody else would finish it.
+            self.finish_shrink()?;
+            shrink::clear_for_growth(&self.file, &self.control, &self.record)?;
+        }
+        Ok(())
+    }
+
+    /// Gives the volume at least this size.
+    pub fn grow(&mut self, blocks: u64) -> Result<()> {
+        if blocks > self.record.blocks {
+            self.prepare_to_grow(blocks)?;
+            self.step(RewriteStep::Grow(blocks))?;
+        }
+        Ok(())
+    }
+
+    pub fn finish_shrink(&mut self) -> Result<()> {
+        self.record = shrink::finish(&self.file, &self.control, self.record.clone())?;
+        Ok(())
+    }
+
+    /// Those of its first so many blocks that a read or the scrub has found lost.
+    pub fn lost_blocks(&self, blocks: u64) -> Result<RoaringTreemap> {
+        let began = Instant::now();
+        loop {
+            let mut lost = onecopy_inspect::lost_blocks(&self.file.as_of(&self.control.map()?));
+            let Some(silent) = name_some("shard", &lost.unknown) else {
+                let mut own = lost.by_volume.remove(&self.record.id).unwrap_or_default();
+                own.remove_range(blocks..);
+                return Ok(own);
+            };
+            let is_patient = began.elapsed() < PRIMARY_TIMEOUT;
+            ensure!(is_patient, "no primary tells what {silent} has lost; see `onecopy status`");
+            thread::sleep(HEARTBEAT);
+        }
+    }
+
+    /// Discards those of `blocks` that a full disk lets go, and waits until the primaries know of the
+    /// room. The others would have to be kept for a later snapshot.
     pub fn free(&self, blocks: &RoaringTreemap) -> Result<()> {
-        for batch in chunks(blocks.iter(), BATCH) {
+        for batch in chunks(blocks.iter().take_while(|&it| it < self.record.blocks), BATCH) {
             let discarded = self.volume.batch(batch.into_iter().map(Request::Discard));
-            discarded.into_iter().try_for_each(|result| result.map(drop))?;
+            discarded
+                .into_iter()
+                .filter_map(Result::err)
+                .find(|it| !is_disk_full(it))
+                .map_or(Ok(()), Err)?;
         }
         onecopy_inspect::await_leases();
         Ok(())
     }
 
-    /// Copies those of `blocks` that lie within its size. Gives the ones that `source` has lost, which
-    /// it has then lost too. Unless it `may_lose` any, it fails instead.
+    /// Writes `blocks` as `read` gives them. Gives those that it lacked, which the volume has then
+    /// lost too.
     pub fn copy(
         &self,
-        source: &Volume,
-        blocks: &mut RoaringTreemap,
-        may_lose: bool,
+        read: impl Fn(&[u64]) -> Result<Vec<(u64, Option<Page>)>> + Send,
+        blocks: &RoaringTreemap,
     ) -> Result<Vec<u64>> {
-        blocks.remove_range(self.record.blocks..);
         let (progress, mut lost_blocks) = (progress(Some(blocks.len()))?, Vec::new());
         thread::scope(|scope| {
             let (sender, scanned) = mpsc::sync_channel(1);
-            let mut scans = chunks(blocks.iter(), BATCH).map(|batch| scan(source, &batch));
+            let mut scans = chunks(blocks.iter(), BATCH).map(move |batch| read(&batch));
             scope.spawn(move || scans.try_for_each(|pages| sender.send(pages)).is_ok());
             for pages in scanned {
                 let pages = pages?;
-                lost_blocks.extend(pages.iter().filter(|it| it.1.is_none()).map(|it| it.0));
-                if let (Some(&block), false) = (lost_blocks.first(), may_lose) {
-                    bail!(Unreadable(block));
-                }
-                let written = self.volume.batch(pages.iter().map(request));
-                written.into_iter().try_for_each(|result| result.map(drop))?;
                 progress.inc((pages.len() * BLOCK_SIZE) as u64);
+                lost_blocks.extend(pages.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+                self.write(pages)?;
             }
             Ok(lost_blocks)
         })
     }
 
-    fn finish_shrink(&mut self) -> Result<()> {
-        self.record = shrink::finish(&self.file, &self.control, self.record.clone())?;
-        Ok(())
+    /// A write needs its room before its old bytes are freed, and a mirror's room is heard of late.
+    /// So a disk counts as full only if it takes none of the writes for a lease.
+    fn write(&self, mut pages: Vec<(u64, Option<Page>)>) -> Result<()> {
+        let mut progressed = Instant::now();
+        loop {
+            let (answers, count) = (self.volume.batch(pages.iter().map(request)), pages.len());
+            let failed = pages.into_iter().zip(answers).filter_map(|it| Some((it.0, it.1.err()?)));
+            let errors: Vec<_>;
+            (pages, errors) = failed.unzip();
+            if pages.len() < count {
+                progressed = Instant::now();
+            }
+            match errors.into_iter().min_by_key(is_disk_full) {
+                None => return Ok(()),
+                Some(it) if is_disk_full(&it) && progressed.elapsed() < LEASE => {
+                    thread::sleep(HEARTBEAT);
+                }
+                Some(error) => return Err(error.into()),
+            }
+        }
     }
+}
 
-    fn attach(&self, access: Access) -> Result<Attached> {
-        Ok(Attached::new(&self.file, &self.volume, access, PRIMARY_TIMEOUT)?)
-    }
+pub fn is_disk_full(error: &Error) -> bool {
+    matches!(error, Error::Failed { cause: Failure::DiskFull, .. })
 }
 
 fn request((block, page): &(u64, Option<Page>)) -> Request<'_> {

@@ -3,32 +3,34 @@
 //! The volume is closed before the first write and opens after the last, so no user sees a mixture.
 //! The blocks to write are those above the snapshot's cuts, so a second run finds all that is left.
 
-use anyhow::{Context, Result, ensure};
-use onecopy_client::{Attached, Error, Failure};
-use onecopy_cluster::{ClusterFile, Control, Refusal};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use onecopy_client::{Access, Error, Failure, Page};
+use onecopy_cluster::{ClusterFile, ControlError, Refusal};
 use onecopy_inspect::{Lister, Snapshots};
-use onecopy_map_rules::RewriteEdit;
+use onecopy_map_rules::{CloseFor, RewriteStep, check_open, is_closed_but_whole};
+use onecopy_wire::Version;
 use onecopy_wire::map::{Volume, Volumes};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
-use onecopy_wire::{Version, VolumeId};
 use roaring::RoaringTreemap;
 use serde::Serialize;
 
-use super::PRIMARY_TIMEOUT;
-use super::rewriter::{Rewriter, Unreadable};
+use super::replicate::OWN_MOMENT;
+use super::rewriter::{Closer, Rewriter, is_disk_full, volumes_of};
 use super::show::{date, ensure_none_lost};
+use super::{PRIMARY_TIMEOUT, room, scan};
 use crate::global::Global;
-use crate::output::{confirm, size};
+use crate::output::{confirm, remark, size};
 
-const DOUBTFUL: &str = "the cluster has lost writes since the snapshot was taken, so it may have \
-    blocks of other moments; to go on with what is left of it, add --salvage";
-const UNREADABLE: &str =
-    "bring back any server that is away, or give the block up for good with --salvage";
+/// Servers take a node for alive until 3 s after they last heard it.
+const STILL_RUNS: Duration = Duration::from_secs(4);
+const HOLDER_AWAY: &str = "a block cannot be read yet; --salvage would give it up";
 
 #[derive(clap::Args)]
 pub struct Flags {
-    /// Go on with a doubtful snapshot, which may be of no single moment, or past a replica's
-    /// unreadable blocks. It then exits 1
+    /// Go on with a doubtful snapshot, which may be of no single moment, or past blocks that only
+    /// an absent server may have. It then exits 1
     // Opens what is left after an accepted loss; no gain was measured. Off, as a database may not
     // recover from it. Use it if no backup is newer. See journal/rollback-and-replicas.md.
     #[arg(long)]
@@ -53,31 +55,68 @@ pub fn run(
     (flags, is_agreed): (&Flags, bool),
     global: &Global,
 ) -> Result<()> {
-    let volumes = Control::new(file).volumes()?;
+    let volumes = volumes_of(file)?;
     let found = volumes.snapshot_named(name).filter(|(_, it)| it.is_readable());
     let (volume, snapshot) = found.ok_or_else(|| Refusal::NoSuchSnapshot(name.into()))?;
-    flags.check(Some(snapshot))?;
+    let closure = volumes.closure(volume.id);
+    ensure!(!closure.is_some_and(|it| it.is_replica), Refusal::Replica(volume.name.clone()));
+    flags.check(volume, Some(snapshot))?;
     if !is_agreed {
         confirm(&format!("Discard all that was written to {} since {name}?", volume.name))?;
     }
-    let (mut rewriter, edit) = (Rewriter::new(file, volume)?, RewriteEdit::RollBack(snapshot.id));
-    let attached = match volumes.closure(volume.id) {
-        Some(_) => rewriter.take_over(edit)?,
-        None => rewriter.close(|it| it.prepare_to_fit(snapshot.blocks).map(|()| (edit, ())))?,
-    };
-    finish(rewriter, &attached, flags)?.report("rolled back", global)
+    if closure.is_none_or(|it| it.snapshot.is_none()) {
+        room::check_rollback(file, &volumes, volume, snapshot)?;
+    }
+    let access = if closure.is_some() { Access::TakeOver } else { Access::Exclusive };
+    let mut rewriter = Closer::new(file, &volumes, volume)?.close(CloseFor::Holding, access)?;
+    rewriter.begin_or_give_up(|it| {
+        it.prepare_to_grow(snapshot.blocks)?;
+        it.step(RewriteStep::Begin(snapshot.id))
+    })?;
+    finish(rewriter, flags)?.report("rolled back", global)
 }
 
-pub fn promote(file: &ClusterFile, name: &str, flags: &Flags, global: &Global) -> Result<()> {
-    let volumes = Control::new(file).volumes()?;
+pub fn promote(
+    file: &ClusterFile,
+    name: &str,
+    (flags, is_agreed): (&Flags, bool),
+    global: &Global,
+) -> Result<()> {
+    let volumes = volumes_of(file)?;
     let volume = volumes.named(name).ok_or_else(|| Refusal::NoSuchVolume(name.into()))?;
-    if volumes.closure(volume.id).ok_or_else(|| Refusal::NoReplica(name.into()))?.snapshot.is_some()
-    {
-        flags.check(goal(&volumes, volume))?;
+    let closure = volumes.closure(volume.id).filter(|_| !is_closed_but_whole(&volumes, volume.id));
+    let closure = closure.ok_or_else(|| Refusal::NoReplica(name.into()))?;
+    ensure!(closure.snapshot.is_some(), Refusal::NoWholeMoment(name.into()));
+    let goal = goal(&volumes, volume);
+    flags.check(volume, goal)?;
+    let closer = Closer::new(file, &volumes, volume)?;
+    if closure.is_replica && !is_agreed {
+        if goal.is_some_and(|it| !it.is_temporary() || it.name.starts_with(OWN_MOMENT)) {
+            confirm(&format!(
+                "No round has ended since {name} became a replica, so it lacks all that was written \
+                 in the other cluster. Open it with its own old data?"
+            ))?;
+        } else if closer.is_occupied_for(STILL_RUNS)? {
+            confirm(&format!(
+                "`volume replicate` still runs for {name}, so its source may be alive, and have later \
+                 writes. End the replication, and open {name} without them?"
+            ))?;
+        }
     }
-    let mut rewriter = Rewriter::new(file, volume)?;
-    let attached = rewriter.take_over(RewriteEdit::Promote)?;
-    finish(rewriter, &attached, flags)?.report("promoted", global)
+    finish(closer.close(CloseFor::Promotion, Access::TakeOver)?, flags)?.report("promoted", global)
+}
+
+/// Opens a volume that a tool has closed, unless that has begun to rewrite it.
+pub fn give_up(
+    file: &ClusterFile,
+    volumes: &Volumes,
+    volume: &Volume,
+    access: Access,
+) -> Result<()> {
+    if !is_closed_but_whole(volumes, volume.id) {
+        return Ok(check_open(volumes, volume.id)?);
+    }
+    Closer::new(file, volumes, volume)?.close(CloseFor::Holding, access)?.open(RewriteStep::GiveUp)
 }
 
 /// The snapshot that a closed volume would open with. A restore may have dropped it.
@@ -86,80 +125,141 @@ fn goal<'a>(volumes: &'a Volumes, volume: &Volume) -> Option<&'a Snapshot> {
     volumes.snapshots_of(volume.id).iter().find(|it| it.id == id)
 }
 
-fn finish(mut rewriter: Rewriter, attached: &Attached, flags: &Flags) -> Result<RolledBack> {
-    let (control, volume) = (rewriter.control.clone(), rewriter.record.clone());
-    let mut write_all = || {
-        let volumes = control.volumes()?;
-        let snapshot = goal(&volumes, &volume);
-        flags.check(snapshot)?;
-        let (written_blocks, lost_blocks) = match snapshot {
-            Some(snapshot) => write_back(&mut rewriter, snapshot, flags)?,
-            None => Default::default(),
-        };
-        // A loss meanwhile may have taken some of those writes.
-        let volumes = control.volumes()?;
-        let snapshot = goal(&volumes, &volume);
-        let is_doubtful = flags.check(snapshot)?;
-        rewriter.open(attached)?;
-        let (name, blocks) = (volume.name.clone(), rewriter.record.blocks);
-        let taken_at = snapshot.map(|it| date(it.taken_at));
-        let done = RolledBack { name, blocks, taken_at, written_blocks, lost_blocks, is_doubtful };
-        anyhow::Ok((done, snapshot.filter(|it| it.is_temporary()).map(|it| it.id)))
-    };
-    let (done, temporary): (_, Option<VolumeId>) = write_all().with_context(|| {
-        format!("{} stays closed until the same command is run again and finishes", volume.name)
-    })?;
-    if let Some(id) = temporary {
-        // If this fails, the coordinators delete it.
-        let _ = Snapshots::new(&rewriter.file, PRIMARY_TIMEOUT).delete(&volume, id);
+fn finish(mut rewriter: Rewriter, flags: &Flags) -> Result<RolledBack> {
+    let (done, moment) = write_and_open(&mut rewriter, flags).map_err(|it| rewriter.advise(it))?;
+    let volume = rewriter.record.clone();
+    match moment {
+        Some(moment) if done.lost_blocks.is_empty() => {
+            // If this fails, the coordinators delete it.
+            let _ = Snapshots::new(&rewriter.file, PRIMARY_TIMEOUT).delete(&volume, moment.id);
+        }
+        Some(_) => remark(format!(
+            "its last whole moment stays as a snapshot {}@promoted-…; if a disk with the lost blocks \
+             comes back, read them from that",
+            volume.name
+        )),
+        None => {}
+    }
+    if let Err(error) = rewriter.finish_shrink() {
+        let name = &volume.name;
+        remark(format!("{name} is open; resize it to its present size before it grows: {error}"));
     }
     Ok(done)
 }
 
-/// Gives how many blocks it wrote, and those that the volume lacks.
+/// Also gives a replica's moment, which has now served.
+fn write_and_open(
+    rewriter: &mut Rewriter,
+    flags: &Flags,
+) -> Result<(RolledBack, Option<Snapshot>)> {
+    let (volumes, volume) = (rewriter.volumes()?, rewriter.record.clone());
+    let goal = goal(&volumes, &volume);
+    let mut done = RolledBack {
+        name: volume.name.clone(),
+        blocks: volume.blocks,
+        taken_at: goal.map(|it| match volumes.pairing(volume.id) {
+            // Its snapshot was taken only as the round ended.
+            Some(pairing) if it.is_temporary() => date(pairing.taken_at),
+            _ => date(it.taken_at),
+        }),
+        written_blocks: 0,
+        lost_blocks: Vec::new(),
+        is_doubtful: flags.check(&volume, goal)?,
+    };
+    if let Some(goal) = goal {
+        write_back(rewriter, goal, flags, &mut done)?;
+    }
+    let (blocks, keeps_goal) = (done.blocks, !done.lost_blocks.is_empty());
+    let mut open = |salvage| rewriter.open(RewriteStep::Open { blocks, salvage, keeps_goal });
+    match open(done.is_doubtful) {
+        // A loss meanwhile may have taken some of those writes.
+        Err(error) if flags.salvage && is_doubtful(&error) => {
+            done.is_doubtful = true;
+            open(true)?;
+        }
+        opened => opened?,
+    }
+    Ok((done, goal.filter(|it| it.is_temporary()).cloned()))
+}
+
 fn write_back(
     rewriter: &mut Rewriter,
     snapshot: &Snapshot,
     flags: &Flags,
-) -> Result<(u64, Vec<u64>)> {
+    done: &mut RolledBack,
+) -> Result<()> {
     let mut lister = Lister::new(&rewriter.file, PRIMARY_TIMEOUT)?;
     let cuts = lister.cuts(snapshot.id)?;
     // No disk has that moment, so its size would only cut off what is left.
-    if flags.salvage && cuts.iter().all(Option::is_none) {
-        return Ok(Default::default());
+    if done.is_doubtful && cuts.iter().all(Option::is_none) {
+        return Ok(());
     }
-    rewriter.fit(snapshot.blocks)?;
+    // Only release 0.6.0 has left a closed volume smaller than its goal.
+    rewriter.grow(snapshot.blocks)?;
     let name = format!("{}@{}", rewriter.record.name, snapshot.name);
     let source = crate::block::open(&rewriter.file, &name)?.salvaging();
     // A shard that has lost its marker has nothing else to go back to.
     let cut = |shard: onecopy_wire::ShardId| cuts[shard.0 as usize].unwrap_or(Version(u64::MAX));
-    let mut changed = lister.changed(rewriter.record.id, cut)?;
-    // A replica's moment goes at the end, and with it any good copy on a server that is away.
-    let may_lose = flags.salvage || !snapshot.is_temporary();
-    let mut copied = rewriter.copy(&source, &mut changed, may_lose);
-    if copied.as_ref().is_err_and(is_disk_full) {
-        // The writes that are being undone may be what has filled it.
-        rewriter.free(&changed)?;
-        copied = rewriter.copy(&source, &mut changed, may_lose);
-    }
-    let marked = copied.map_err(|error| match error.is::<Unreadable>() {
-        true => error.context(UNREADABLE),
-        false => error,
-    })?;
-    let lost_blocks = (rewriter.lost_blocks()? - &changed) | RoaringTreemap::from_iter(marked);
-    Ok((changed.len(), lost_blocks.into_iter().collect()))
+    let changed = lister.changed(rewriter.record.id, cut)?;
+    let mut wanted = changed.clone();
+    wanted.remove_range(snapshot.blocks..);
+    let copy = || rewriter.copy(|blocks| flags.read(&source, blocks), &wanted);
+    let marked = match copy() {
+        Err(error) if error.downcast_ref().is_some_and(is_disk_full) => {
+            // The writes that are being undone may be what has filled it.
+            rewriter.free(&changed)?;
+            copy().map_err(|error| match error.downcast_ref().is_some_and(is_disk_full) {
+                true => error.context(format!(
+                    "delete any later snapshot or make other room; `onecopy volume export {name}` \
+                     needs none"
+                )),
+                false => error,
+            })?
+        }
+        copied => copied?,
+    };
+    let lost =
+        (rewriter.lost_blocks(snapshot.blocks)? - &wanted) | RoaringTreemap::from_iter(marked);
+    (done.blocks, done.written_blocks) = (snapshot.blocks, wanted.len());
+    done.lost_blocks = lost.into_iter().collect();
+    Ok(())
 }
 
-fn is_disk_full(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Error::Failed { cause: Failure::DiskFull, .. }))
+fn is_doubtful(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(ControlError::Refused(Refusal::GoalDoubtful(_))))
+}
+
+fn is_holder_away(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(Error::Failed { cause: Failure::HolderAway, .. }))
 }
 
 impl Flags {
     /// Says whether the snapshot is doubtful or gone, if that is allowed.
-    fn check(&self, snapshot: Option<&Snapshot>) -> Result<bool> {
+    fn check(&self, volume: &Volume, snapshot: Option<&Snapshot>) -> Result<bool> {
         let is_doubtful = snapshot.is_none_or(|it| it.state != SnapshotState::Named);
-        ensure!(!is_doubtful || self.salvage, DOUBTFUL);
+        ensure!(!is_doubtful || self.salvage, Refusal::GoalDoubtful(volume.name.clone()));
         Ok(is_doubtful)
+    }
+
+    /// Only a salvage takes a block for lost that an absent server may have.
+    fn read(
+        &self,
+        source: &onecopy_client::Volume,
+        blocks: &[u64],
+    ) -> Result<Vec<(u64, Option<Page>)>> {
+        match (scan(source, blocks), blocks) {
+            (Err(error), _) if is_holder_away(&error) && !self.salvage => {
+                Err(error.context(HOLDER_AWAY))
+            }
+            (Err(error), &[block]) if is_holder_away(&error) => Ok(vec![(block, None)]),
+            (Err(error), _) if is_holder_away(&error) => {
+                let (first, second) = blocks.split_at(blocks.len() / 2);
+                let mut pages = self.read(source, first)?;
+                pages.extend(self.read(source, second)?);
+                Ok(pages)
+            }
+            (pages, _) => pages,
+        }
     }
 }
 

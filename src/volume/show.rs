@@ -6,6 +6,7 @@ use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use onecopy_cluster::Refusal;
 use onecopy_inspect::{VolumeUses, name_some};
+use onecopy_map_rules::is_closed_but_whole;
 use onecopy_wire::inspect::VolumeUse;
 use onecopy_wire::map::{Share, Volume, Volumes};
 use onecopy_wire::{BLOCK_SIZE, VolumeId};
@@ -182,7 +183,7 @@ impl Row {
 
 impl Listed {
     fn of(all: &Volumes, volume: &Volume, uses: &VolumeUses) -> Self {
-        let closure = all.closure(volume.id);
+        let closure = all.closure(volume.id).filter(|_| !is_closed_but_whole(all, volume.id));
         let has_moment = closure.is_some_and(|it| it.is_replica && it.snapshot.is_some());
         let VolumeUse { blocks, total, rate } =
             uses.by_id.get(&volume.id).copied().unwrap_or_default();

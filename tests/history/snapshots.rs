@@ -2,18 +2,17 @@
 
 use std::fs;
 
-use onecopy_client::{Access, Attached, Placement};
+use onecopy_client::Placement;
 use onecopy_cluster::Control;
 use onecopy_inspect::status;
-use onecopy_map_rules::RewriteEdit;
+use onecopy_map_rules::{CloseFor, RewriteEdit, RewriteStep, Seen};
 use onecopy_wire::map::Volume;
 use onecopy_wire::rewrite::Pairing;
 use onecopy_wire::{NodeId, VolumeId};
 
 use crate::backups::{backup, lose_coordinators, restore_despite, restore_from};
 use crate::common::{
-    Onecopy, PATIENCE, TestCluster, assert_holds, eventually, fill, let_disks_note_their_commits,
-    server,
+    Onecopy, TestCluster, assert_holds, eventually, fill, let_disks_note_their_commits, server,
 };
 use crate::{BLOCKS, COORDINATORS, copy, expect, filled, kill_all, supervise, write};
 
@@ -193,7 +192,7 @@ fn a_restore_keeps_a_promotion_that_the_servers_knew_of() {
     let backup = backup(&cluster);
     restore_from(&mut cluster, &backup);
     replicate(&source, &cluster).fails("has been promoted since");
-    replicate(&cluster, &source).ok();
+    replicate(&cluster, &source).arg("--yes").ok();
     source.onecopy("volume promote v").ok();
     assert_holds(&source.client(0).volume("v").unwrap(), 0..1024, 2);
 }
@@ -226,7 +225,9 @@ fn nor_does_it_after_a_backup_from_within_the_first_round() {
     let pairing =
         Pairing { cluster: source.file().id, volume, promotions, taken_at, interval, bases };
     let replica = control.begin_import("v", blocks).unwrap();
-    control.rewrite(&replica, NodeId(1), RewriteEdit::Follow(pairing.into(), None)).unwrap();
+    let seen = Seen::of(&control.volumes().unwrap(), replica.id);
+    let close = RewriteEdit::Close(CloseFor::Rounds(pairing.into()), seen);
+    control.rewrite(&replica, NodeId(1), close).unwrap();
     let mut cluster = opened_since_the_backup(cluster, |it| {
         replicate(&source, it).ok();
         it.onecopy("volume promote v").ok();
@@ -242,13 +243,13 @@ fn nor_does_it_after_a_backup_from_within_the_first_round() {
 fn nor_must_a_rollback_that_may_have_finished_be_run_again() {
     let cluster = filled(TestCluster::start(2));
     cluster.onecopy("snapshot create v@a").ok();
-    let (control, client) = (Control::new(cluster.file()), cluster.client(0));
+    let control = Control::new(cluster.file());
     let volumes = control.volumes().unwrap();
     let (record, snapshot) = volumes.snapshot_named("v@a").unwrap();
-    let volume = client.volume("v").unwrap();
-    let attached = Attached::new(cluster.file(), &volume, Access::Exclusive, PATIENCE).unwrap();
-    control.rewrite(record, client.id(), RewriteEdit::RollBack(snapshot.id)).unwrap();
-    drop((attached, volume, client));
+    let close = RewriteEdit::Close(CloseFor::Holding, Seen::of(&volumes, record.id));
+    let token = control.rewrite(record, NodeId(1), close).unwrap().attachment.unwrap();
+    let begin = RewriteEdit::Step(token, RewriteStep::Begin(snapshot.id));
+    control.rewrite(record, token.node, begin).unwrap();
     let mut cluster =
         opened_since_the_backup(cluster, |it| _ = it.onecopy("snapshot rollback v@a --yes").ok());
     let plan = restore_without_records(&mut cluster);

@@ -3,7 +3,6 @@
 use onecopy_client::Placement;
 use onecopy_cluster::Control;
 use onecopy_inspect::{Lister, status};
-use onecopy_map_rules::RewriteEdit;
 use onecopy_store::damage_block;
 use onecopy_wire::{BlockAddr, VolumeId};
 
@@ -51,18 +50,19 @@ fn accept_loss(cluster: &mut TestCluster) {
 }
 
 #[test]
-fn a_round_that_stopped_in_its_shrink_keeps_neither_a_promotion_nor_a_round_from_growing() {
-    let (a, b, whole) = replicated();
-    let control = Control::new(b.file());
-    let stop_in_shrink = || {
-        let tool = control.volumes().unwrap().closure(id_of(&b)).unwrap().node;
-        control.rewrite(&control.volume("db").unwrap(), tool, RewriteEdit::Refit(64)).unwrap();
-    };
-    stop_in_shrink();
-    assert_eq!(sent(&a, &b), 192);
-    stop_in_shrink();
+fn a_round_that_shrinks_beside_a_dead_server_bars_no_promotion() {
+    let (a, mut b, whole) = replicated();
+    b.kill(server(1));
+    a.onecopy("volume resize db --size 1MiB --yes").ok();
+    replicate(&a, &b).ok();
+    a.onecopy("volume resize db --size 4MiB").ok();
+    replicate(&a, &b).fails("cannot grow until");
     b.onecopy("volume promote db").ok();
-    assert!(raw(&b, "db") == whole);
+    assert!(raw(&b, "db") == whole[..1 << 20]);
+    b.restart(server(1)).unwrap();
+    b.settle();
+    b.onecopy("volume resize db --size 4MiB").ok();
+    assert!(raw(&b, "db") == raw(&a, "db"));
 }
 
 #[test]
@@ -83,15 +83,30 @@ fn it_gives_up_no_block_that_an_absent_server_has() {
 }
 
 #[test]
-fn a_salvage_opens_it_without_a_block_that_is_lost_for_good() {
+fn a_salvage_gives_such_a_block_up_but_keeps_the_moment_that_has_it() {
+    let (a, mut b, whole) = replicated();
+    b.allow_error("");
+    cut_a_round_off(&a, &b);
+    let kept = kept_block(&b);
+    let_disks_note_their_commits();
+    b.kill(server(1));
+    assert!(damage_block(b.data_dir(server(0)), kept).unwrap());
+    b.onecopy("volume promote db --salvage").fails(&format!("lost block {}", kept.block()));
+    b.restart(server(1)).unwrap();
+    let export = || b.onecopy(&format!("volume export --raw {} -", listed(&b)[0].0)).output();
+    eventually("the moment is whole", || export().stdout == whole);
+}
+
+#[test]
+fn it_opens_without_a_block_that_is_lost_for_good_and_keeps_the_moment() {
     let (a, mut b, _) = replicated();
     b.allow_error("");
     cut_a_round_off(&a, &b);
     let kept = kept_block(&b);
     let_disks_note_their_commits();
     (0..2).for_each(|id| assert!(damage_block(b.data_dir(server(id)), kept).unwrap()));
-    b.onecopy("volume promote db").fails("--salvage");
-    b.onecopy("volume promote db --salvage").fails(&format!("lost block {}", kept.block()));
+    b.onecopy("volume promote db").fails(&format!("lost block {}", kept.block()));
+    assert!(listed(&b)[0].0.starts_with("db@promoted-"));
     b.onecopy(&format!("read db {}", kept.block())).fails("checksum");
     expect(&b, "db", 0..kept.block(), 0);
     expect(&b, "db", kept.block() + 1..BLOCKS.end, 0);
@@ -130,7 +145,8 @@ fn after_a_loss_only_a_salvage_opens_it_and_the_way_back_keeps_what_the_source_h
     assert!(raw(&b, "db") == whole);
 
     let diverged = raw(&a, "db");
-    replicate(&b, &a).ok();
+    replicate(&b, &a).fails("any amount of writes");
+    replicate(&b, &a).arg("--yes").ok();
     a.onecopy("volume promote db").ok();
     assert!(raw(&a, "db") == whole && raw(&a, &listed(&a)[0].0) == diverged);
 }

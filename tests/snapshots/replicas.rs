@@ -56,6 +56,8 @@ fn a_promotion_gives_the_last_whole_moment_and_the_way_back_sends_only_changes()
     a.start_all().unwrap();
     a.settle();
     replicate(&a, &b).fails("has been promoted since");
+    replicate(&b, &a).fails("has 2.0 MiB of writes that never came here");
+    assert!(raw(&a, "db") == diverged);
     assert!(follow_manual("# site A is back", [&a, &b]).contains("2.2 MiB"));
     let kept = listed(&a).into_iter().find(|it| it.0.starts_with("db@diverged-")).unwrap();
     assert!(raw(&a, &kept.0) == diverged);
@@ -130,7 +132,8 @@ fn rounds_go_on_through_an_outage_and_end_at_a_promotion() {
         moments.take(1).any(|it| read(it.0).get(..256 * BLOCK_SIZE) == Some(&image(BLOCKS, 1)))
     });
     assert!(b.onecopy("volume list").json()[0]["replicated_at"].is_string());
-    b.onecopy("volume promote db").ok();
+    b.onecopy("volume promote db").fails("still runs");
+    b.onecopy("volume promote db --yes").ok();
     fill(&b.client(0).volume("db").unwrap(), 0..8, 2, Placement::Uncached);
     crate::common::assert_fails(&rounds.wait_with_output().unwrap(), "has been promoted");
     expect(&b, "db", 0..8, 2);

@@ -3,9 +3,11 @@
 use std::process::Child;
 
 use onecopy_client::{Access, EngineOptions, EngineVolume, Error, Failure, Placement};
+use onecopy_cluster::Control;
 use onecopy_inspect::Lister;
+use onecopy_map_rules::{CloseFor, RewriteEdit, Seen};
 use onecopy_store::damage_block;
-use onecopy_wire::BlockAddr;
+use onecopy_wire::{BlockAddr, NodeId};
 
 use crate::common::{
     PATIENCE, TestCluster, assert_holds, eventually, fill, let_disks_note_their_commits, pattern,
@@ -17,7 +19,7 @@ use crate::{BLOCKS, expect, filled, raw};
 /// Kills a command once it has changed some of `db`'s 256 blocks. It reaches `cluster` by a link
 /// on which all of them would take 20 s.
 pub fn kill_half_way(cluster: &TestCluster, start: impl FnOnce(&Detour) -> Child) {
-    let id = onecopy_cluster::Control::new(cluster.file()).volume("db").unwrap().id;
+    let id = Control::new(cluster.file()).volume("db").unwrap().id;
     let list = || Lister::new(cluster.file(), PATIENCE).unwrap().list(id, BLOCKS).unwrap();
     let (before, detour) = (list(), Detour::new(cluster));
     detour.narrow(100_000);
@@ -103,4 +105,30 @@ fn a_block_that_the_snapshot_has_lost_is_lost_afterwards_too() {
     cluster.onecopy("snapshot rollback db@a --yes").fails("lost block 5");
     cluster.onecopy("read db 5").fails("checksum");
     expect(&cluster, "db", 6..256, 0);
+}
+
+#[test]
+fn one_that_lacks_room_is_refused_while_the_volume_is_open() {
+    let (cluster, db) = filled(2);
+    cluster.onecopy("snapshot create db@a").ok();
+    db.discard_range(BLOCKS).unwrap();
+    crate::deletions::fill_disks(&cluster);
+    cluster.onecopy("snapshot rollback db@a --yes").fails("too full for this");
+    assert!(db.read(0).unwrap().iter().all(|&it| it == 0));
+    cluster.onecopy("volume delete filler --yes").ok();
+    let rollback = || cluster.onecopy("snapshot rollback db@a --yes").output();
+    eventually("there is room", || rollback().status.success());
+    expect(&cluster, "db", BLOCKS, 0);
+}
+
+#[test]
+fn one_that_is_killed_before_it_has_a_goal_is_warned_of_and_a_detach_opens_the_volume() {
+    let (cluster, _) = filled(2);
+    let control = Control::new(cluster.file());
+    let (volumes, record) = (control.volumes().unwrap(), control.volume("db").unwrap());
+    let close = RewriteEdit::Close(CloseFor::Holding, Seen::of(&volumes, record.id));
+    control.rewrite(&record, NodeId(1), close).unwrap();
+    assert!(cluster.onecopy("status").ok().contains("rollback-unfinished"));
+    cluster.onecopy("volume detach db").ok();
+    expect(&cluster, "db", BLOCKS, 0);
 }

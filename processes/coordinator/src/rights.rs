@@ -6,7 +6,8 @@ use onecopy_auth::{AuthError, Holder, Right};
 use onecopy_cluster::messages::{Call, Purpose};
 use onecopy_map_rules::runs::Run;
 use onecopy_map_rules::{
-    Action, Order, RewriteEdit, SnapshotEdit, VolumeEdit, VolumeRef, check_volume_name,
+    Action, CloseFor, Order, RewriteEdit, RewriteStep, SnapshotEdit, VolumeEdit, VolumeRef,
+    check_volume_name,
 };
 use onecopy_wire::map::{Change, ClusterMap, Proposal, Share};
 use onecopy_wire::{BLOCK_SIZE, ServerId};
@@ -200,6 +201,20 @@ fn of_rewrite(edit: &RewriteEdit) -> Deed {
         RewriteEdit::Receive(_, id) => {
             Deed::new("finish-replication").with(format_args!("id {id}"))
         }
+        RewriteEdit::Close(purpose, _) => Deed::new(match purpose {
+            CloseFor::Holding => "close-volume",
+            CloseFor::Promotion => "promote",
+            CloseFor::Rounds(_) => "begin-replication",
+        }),
+        RewriteEdit::Step(_, step) => match step {
+            RewriteStep::Begin(id) => Deed::new("roll-back").with(format_args!("to id {id}")),
+            RewriteStep::Turn { .. } => Deed::new("begin-replication"),
+            RewriteStep::Grow(blocks) => Deed::new("resize-volume").with(size(*blocks)),
+            RewriteStep::Receive { moment, .. } => {
+                Deed::new("finish-replication").with(format_args!("id {moment}"))
+            }
+            RewriteStep::Open { .. } | RewriteStep::GiveUp => Deed::new("open-volume"),
+        },
     }
 }
 

@@ -47,7 +47,9 @@ use self::members::{admits, raise_floor, set_members};
 pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
-pub use self::rewrites::{RewriteEdit, check_open};
+pub use self::rewrites::{
+    CloseFor, RewriteEdit, RewriteStep, Seen, check_open, check_rewrites, is_closed_but_whole,
+};
 pub use self::servers::NewServer;
 pub use self::snapshots::{Cutting, Progress, SnapshotEdit};
 use self::space::Reports;
@@ -161,24 +163,31 @@ impl MapState {
         let volume = volumes::apply(&mut self.map, volume, edit, last)?;
         self.end_closure(volume.id, edit);
         if !is_tool || !matches!(edit, VolumeEdit::Attach { .. }) {
-            self.note_stranded(volume.id, edit, attached.is_some());
+            self.note_attachment(volume.id, edit, attached.is_some());
         }
-        let Since(detachers) = &mut self.detachers;
         match edit {
-            VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } => {
-                detachers.remove(&volume.id);
-                self.raise_generation();
-            }
+            VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } => self.raise_generation(),
             VolumeEdit::Resize(_) => self.give_up_snapshot_of(volume.id),
-            VolumeEdit::Detach(it) | VolumeEdit::Strand(it)
-                if self.map.version >= ClusterVersion(6) =>
-            {
-                detachers.insert(volume.id, it.node);
-            }
-            VolumeEdit::Delete => _ = detachers.remove(&volume.id),
             _ => {}
         }
         Ok(volume)
+    }
+
+    /// Remembers who had a volume last, and whether clients may have outlived that.
+    fn note_attachment(&mut self, id: VolumeId, edit: VolumeEdit, was_attached: bool) {
+        self.note_stranded(id, edit, was_attached);
+        let Since(detachers) = &mut self.detachers;
+        match edit {
+            VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } | VolumeEdit::Delete => {
+                detachers.remove(&id);
+            }
+            VolumeEdit::Detach(it) | VolumeEdit::Strand(it)
+                if self.map.version >= ClusterVersion(6) =>
+            {
+                detachers.insert(id, it.node);
+            }
+            _ => {}
+        }
     }
 
     /// Only later primaries need it, so watchers hear of it with the next change.
@@ -230,6 +239,28 @@ impl MapState {
         self.map.volumes.revision.checked_sub(order.basis).is_some_and(|since| since <= others)
     }
 
+    /// Whether it finishes a shrink, and the receipts show that the volume has been in that very one
+    /// since the order's basis, with no loss. A replica's rounds change the volume far more often.
+    fn is_same_shrink(&self, order: &Order) -> bool {
+        let Action::Volume { volume, edit: VolumeEdit::FinishShrink } = &order.action else {
+            return false;
+        };
+        let Some(now) = self.map.volumes.by_id.get(&volume.id) else { return false };
+        let Some(since) = self.map.volumes.revision.checked_sub(order.basis) else { return false };
+        let receipts = self.receipts.iter().rev().map(|(_, outcome)| outcome);
+        let changed = receipts.take_while(|it| !matches!(it, Outcome::Loss(_)));
+        let changed = changed.filter_map(|outcome| match outcome {
+            Outcome::Volume(it) => Some(it),
+            _ => None,
+        });
+        // The size alone proves nothing, as it may have grown and shrunk again in between.
+        (0..)
+            .zip(changed)
+            .filter(|(_, it)| it.name == now.name)
+            .take_while(|(_, it)| it.shrinking && it.blocks == now.blocks)
+            .any(|(age, _)| age >= since)
+    }
+
     /// Whether the order with this id is known to have been carried out.
     pub fn has_receipt(&self, order: u64) -> bool {
         self.receipts.iter().any(|(id, _)| *id == order)
@@ -245,7 +276,10 @@ impl MapState {
         if let Some((_, outcome)) = self.receipts.iter().find(|(id, _)| *id == order.id) {
             return Ok((outcome.clone(), update));
         }
-        if order.basis != self.basis(&order.action) && !self.has_left_volume_alone(order) {
+        let is_current = order.basis == self.basis(&order.action)
+            || self.has_left_volume_alone(order)
+            || self.is_same_shrink(order);
+        if !is_current {
             return Err(Refusal::Stale);
         }
         let outcome = match order.action {

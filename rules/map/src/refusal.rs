@@ -151,4 +151,22 @@ pub enum Refusal {
     /// Since version 8.
     #[error("one moment takes a snapshot of 1 to 64 volumes")]
     BadGroup,
+    /// Since version 8.
+    #[error(
+        "rollbacks, replicas and promotions need cluster version 8; see `onecopy status`, and then \
+         finalize the upgrade; until then, use the last release's `onecopy`"
+    )]
+    RewritesNeedUpgrade,
+    /// Since version 8.
+    #[error(
+        "another command or an engine has had volume '{0}' meanwhile, so this one has stopped; \
+         `onecopy volume list` shows what has become of it"
+    )]
+    TakenOver(String),
+    /// Since version 8.
+    #[error(
+        "the cluster has lost writes since that snapshot of '{0}' was taken, so it may have blocks \
+         of other moments; to go on with what is left of it, add --salvage"
+    )]
+    GoalDoubtful(String),
 }

@@ -110,11 +110,16 @@ pub(super) fn apply(
         VolumeEdit::Compression(compression) => Volume { compression, ..old },
         VolumeEdit::RamLimit(ram_limit) => Volume { ram_limit, ..old },
         VolumeEdit::Delete => {
-            match volumes.snapshots_of(*id).iter().find(|it| !it.is_temporary()) {
+            // Nothing else deletes a rollback's goal, and the rollback may lack the room to end.
+            let goal = volumes.closure(*id).filter(|it| !it.is_replica).and_then(|it| it.snapshot);
+            let mut stay = volumes.snapshots_of(*id).iter().filter(|it| !it.is_temporary());
+            match stay.find(|it| goal.is_none() || it.is_live() && Some(it.id) != goal) {
                 Some(oldest) => {
                     return Err(Refusal::HasSnapshot(format!("{name}@{}", oldest.name)));
                 }
-                None if volumes.closure(*id).is_some() => old,
+                None if volumes.closure(*id).is_some() => {
+                    clones::check_parents(volumes, &old, &[]).map(|()| old)?
+                }
                 None => attached_to(old, None)?,
             }
         }

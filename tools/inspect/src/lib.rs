@@ -60,7 +60,7 @@ pub use self::rewrites::{Lag, lags};
 pub use self::scanner::Unreachable;
 pub use self::server_report::{LaneReport, ServerReport, ServerState};
 pub use self::snapshots::{Deletion, Flattening, SnapshotError, Snapshots, Temporary};
-pub use self::space::{VolumeUses, volume_uses};
+pub use self::space::{VolumeUses, free_blocks, volume_uses};
 pub use self::status::{Resync, Shards, Status, Verdict, status};
 pub use self::suspect::clear_suspect;
 pub use self::upgrade::{Release, Upgrade};

@@ -2,6 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
+use onecopy_map_rules::is_closed_but_whole;
 use onecopy_wire::VolumeId;
 use onecopy_wire::map::{Volume, Volumes};
 
@@ -34,12 +35,22 @@ pub fn lags(volumes: &Volumes, now: SystemTime) -> impl Iterator<Item = Lag<'_>>
 }
 
 pub(crate) fn warnings(volumes: &Volumes, now: SystemTime) -> impl Iterator<Item = Warning> {
-    let is_rolling = |it: &&Volume| volumes.closure(it.id).is_some_and(|it| !it.is_replica);
-    let rolling = name_some("volume", volumes.by_id.values().filter(is_rolling).map(|it| &it.name));
-    let rolling = rolling.map(|names| Warning {
+    let closed = |is_whole| {
+        let is_wanted = |it: &&Volume| {
+            volumes.closure(it.id).is_some_and(|it| !it.is_replica)
+                && is_closed_but_whole(volumes, it.id) == is_whole
+        };
+        name_some("volume", volumes.by_id.values().filter(is_wanted).map(|it| &it.name))
+    };
+    let rolling = closed(false).map(|names| Warning {
         code: "rollback-unfinished",
         cause: format!("{names}: not all blocks have been set back, so nothing can open it"),
         remedy: "if no `onecopy snapshot rollback` or `onecopy volume promote` is running, run it again",
+    });
+    let held = closed(true).map(|names| Warning {
+        code: "rollback-unfinished",
+        cause: format!("{names}: closed for a rollback or a way back, which has changed no block yet"),
+        remedy: "if that command has ended, run it again, or open the volume by `onecopy volume detach`",
     });
     let behind = lags(volumes, now).filter(|it| it.limit.is_some_and(|limit| it.age > limit));
     let behind = name_some("replica", behind.map(|it| &it.volume.name)).map(|names| Warning {
@@ -53,12 +64,12 @@ pub(crate) fn warnings(volumes: &Volumes, now: SystemTime) -> impl Iterator<Item
         cause: format!("only {ids_left} more volumes and snapshots can ever be made"),
         remedy: "replicate less often, and move the volumes to a new cluster",
     });
-    [rolling, behind, ids].into_iter().flatten()
+    [rolling, held, behind, ids].into_iter().flatten()
 }
 
 #[cfg(test)]
 mod tests {
-    use onecopy_map_rules::{Action, MapState, Order, RewriteEdit, VolumeRef};
+    use onecopy_map_rules::{Action, CloseFor, MapState, Order, RewriteEdit, Seen, VolumeRef};
     use onecopy_wire::map::ClusterMap;
     use onecopy_wire::rewrite::Pairing;
     use onecopy_wire::version::ClusterVersion;
@@ -73,7 +84,10 @@ mod tests {
         let pairing =
             Pairing { cluster, volume: id, promotions: 0, taken_at, interval, bases: None };
         let create = Action::CreateVolume { name: name.clone(), blocks: 1, importing: true };
-        let edit = RewriteEdit::Follow(pairing.into(), None);
+        let edit = RewriteEdit::Close(
+            CloseFor::Rounds(pairing.into()),
+            Seen::of(&state.map().volumes, id),
+        );
         let follow = Action::Rewrite { volume: VolumeRef { id, name }, node: NodeId(1), edit };
         for (id, action) in (0..).zip([create, follow]) {
             state.execute(&Order { id, basis: id, action }, 0).unwrap();

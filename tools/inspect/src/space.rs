@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use bytesize::ByteSize;
 use onecopy_cluster::ClusterFile;
 use onecopy_map_rules::space::{Outlook, TIGHT};
-use onecopy_wire::VolumeId;
-use onecopy_wire::inspect::VolumeUse;
+use onecopy_wire::inspect::{ServerStatus, VolumeUse};
+use onecopy_wire::{BLOCK_SIZE, ServerId, VolumeId};
 
 use crate::census::Census;
 use crate::status::ANSWER_TIMEOUT;
@@ -55,6 +55,14 @@ fn no_spare_room(outlook: &Outlook) -> Option<Warning> {
         ),
         remedy: "run `onecopy add-server`, or delete or shrink a volume",
     })
+}
+
+/// How many more blocks each server that answers can take.
+pub fn free_blocks(file: &ClusterFile) -> BTreeMap<ServerId, u64> {
+    let answers = Census::take(file, ANSWER_TIMEOUT).servers.into_iter();
+    let free =
+        |it: ServerStatus| if it.disk_full { 0 } else { it.space.free() / BLOCK_SIZE as u64 };
+    answers.filter_map(|(id, status)| Some((id, free(status.ok()?)))).collect()
 }
 
 /// The sums over the servers that answered.

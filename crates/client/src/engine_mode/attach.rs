@@ -1,5 +1,7 @@
 //! Opening a volume for an engine, and giving it up.
 
+mod granted;
+
 use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};

@@ -132,13 +132,13 @@ impl Operator {
             if !cut_off.is_doomed {
                 scope.spawn(|| {
                     thread::sleep(some_time());
-                    self.away.cli.ok(&format!("volume promote {name}")).ok();
+                    self.away.cli.ok(&format!("volume promote --yes {name}")).ok();
                 });
             }
             self.ledger.beside(cut_off, &mut moments).map(drop)
         })?;
 
-        let arguments = &["volume promote", &name];
+        let arguments = &["volume promote --yes", &name];
         let mut promote = Run { cli: &self.away.cli, arguments, is_doomed: random_bool(0.5) };
         insist(|| {
             let promoted = promote.meanwhile(|| Ok(()))?;
@@ -153,7 +153,7 @@ impl Operator {
         let left = std::mem::replace(&mut self.ledger, promoted).image;
         let has_diverged = without_last_holes(&left) != without_last_holes(&self.ledger.image);
         std::mem::swap(&mut self.home, &mut self.away);
-        self.copy(&["volume replicate", &name, "--to", &home], || {})?;
+        self.copy(&["volume replicate --yes", &name, "--to", &home], || {})?;
         self.delete_diverged(has_diverged.then_some(&left))
     }
 

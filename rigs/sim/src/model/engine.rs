@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use onecopy_map_rules::{Action, RewriteEdit, VolumeEdit, VolumeRef};
+use onecopy_map_rules::{Action, CloseFor, RewriteEdit, RewriteStep, Seen, VolumeEdit, VolumeRef};
 use onecopy_node_rules::{AttachmentState, Grant, OpId};
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::session::{Placement, Reason};
@@ -77,6 +77,17 @@ impl Sim {
         let id = self.nodes[node].id().expect("it runs");
         let replacing = self.map().volumes.attachment(VOLUME);
         self.order(volume_action(VOLUME.0, VolumeEdit::Attach { node: id, replacing }))?;
+        self.take_up_attachment(node)
+    }
+
+    /// The same, for an engine that stands for a tool which closes the volume.
+    pub fn close_volume(&mut self, node: usize) -> Verdict {
+        let seen = Seen::of(&self.map().volumes, VOLUME);
+        self.order_rewrite(node, RewriteEdit::Close(CloseFor::Holding, seen))?;
+        self.take_up_attachment(node)
+    }
+
+    fn take_up_attachment(&mut self, node: usize) -> Verdict {
         let map = self.map().clone();
         let attachment = map.volumes.attachment(VOLUME).expect("it was just made");
         self.engine(node).attachment = Some(attachment);
@@ -87,12 +98,22 @@ impl Sim {
     }
 
     /// Orders a step of the tool that this engine stands for. It may be refused.
-    pub fn rewrite(&mut self, node: usize, edit: RewriteEdit) -> Verdict {
-        let volume = VolumeRef::from(&self.map().volumes.by_id[&VOLUME]);
-        let node = self.nodes[node].id().expect("it runs");
-        self.order(Action::Rewrite { volume, node, edit })?;
+    pub fn rewrite(&mut self, node: usize, step: RewriteStep) -> Verdict {
+        let token = self.engine(node).attachment.expect("it has closed the volume");
+        let opens = matches!(step, RewriteStep::Open { .. });
+        self.order_rewrite(node, RewriteEdit::Step(token, step))?;
+        if opens {
+            self.retire(node)?;
+            self.last_detached = self.last_detached.max(Some(token.generation));
+        }
         self.world.catch_watchers_up();
         Ok(())
+    }
+
+    fn order_rewrite(&mut self, node: usize, edit: RewriteEdit) -> Verdict {
+        let volume = VolumeRef::from(&self.map().volumes.by_id[&VOLUME]);
+        let node = self.nodes[node].id().expect("it runs");
+        self.order(Action::Rewrite { volume, node, edit })
     }
 
     /// Shuts an engine that has started down, and opens the volume if it is still its own.

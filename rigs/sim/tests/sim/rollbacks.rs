@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use onecopy_map_rules::RewriteEdit;
+use onecopy_map_rules::RewriteStep;
 use onecopy_node_rules::AttachmentState;
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
@@ -47,8 +47,8 @@ fn strike(sim: &mut Sim, number: u64, steps: u64) -> Verdict {
     Ok(())
 }
 
-fn attach(sim: &mut Sim, tool: usize) -> Verdict {
-    sim.attach(tool)?;
+fn close(sim: &mut Sim, tool: usize) -> Verdict {
+    sim.close_volume(tool)?;
     sim.run_to(|sim| matches!(sim.attachment_state(tool), Some(AttachmentState::Started(_))))
 }
 
@@ -84,8 +84,8 @@ fn a_rollback_that_is_taken_over(config: Config) -> Verdict {
 
     (4..12).try_for_each(|it| sim.call(WRITER, block(it), WRITE).map(drop))?;
     strike(&mut sim, seed, 1 + seed % 53)?;
-    attach(&mut sim, FIRST_TOOL)?;
-    sim.rewrite(FIRST_TOOL, RewriteEdit::RollBack(snapshot))?;
+    close(&mut sim, FIRST_TOOL)?;
+    sim.rewrite(FIRST_TOOL, RewriteStep::Begin(snapshot))?;
     let first = changes(&mut sim, cut)?;
     sim.repair()?;
     sim.run_to(|sim| sim.in_sync().len() == 2)?;
@@ -96,8 +96,8 @@ fn a_rollback_that_is_taken_over(config: Config) -> Verdict {
     first.iter().try_for_each(|it| sim.call(FIRST_TOOL, it.0, WRITE).map(drop))?;
     strike(&mut sim, seed / 8, 1 + seed % 47)?;
     sim.inject(&[Isolate(Host::Node(FIRST_TOOL))])?;
-    sim.rewrite(SECOND_TOOL, RewriteEdit::RollBack(snapshot))?;
-    attach(&mut sim, SECOND_TOOL)?;
+    close(&mut sim, SECOND_TOOL)?;
+    sim.rewrite(SECOND_TOOL, RewriteStep::Begin(snapshot))?;
     let mut written = BTreeMap::new();
     for (addr, _) in changes(&mut sim, cut)? {
         written.insert(addr, sim.write(SECOND_TOOL, addr, Placement::Uncached)?);
@@ -107,7 +107,8 @@ fn a_rollback_that_is_taken_over(config: Config) -> Verdict {
     let refused = sim.perform(HOLDER, BLOCK, Op::Read)?;
     ensure(refused == Done::Failed(Failure::Attached), Exclusive, || format!("{refused:?}"))?;
 
-    sim.detach(SECOND_TOOL)?;
+    let (blocks, salvage, keeps_goal) = (Snapshot::MAX_BLOCKS, false, false);
+    sim.rewrite(SECOND_TOOL, RewriteStep::Open { blocks, salvage, keeps_goal })?;
     assert_eq!(sim.map().volumes.closure(VOLUME), None);
     sim.run_for(ms(3000))?;
     for addr in BLOCKS.map(block) {
