@@ -54,7 +54,7 @@ int onecopy_settle(void *), onecopy_engine_settle(void *);
 int onecopy_volume_with_timeout(void *, u64, void **), onecopy_engine_with_timeout(void *, u64, void **);
 int onecopy_queue_submit_within(void *, Request *, u64);
 
-enum { OK = 0, UNKNOWN_VOLUME = 2, CONFLICT = 4, UNAVAILABLE, OUTCOME_UNKNOWN, ATTACHED = 9, SUPERSEDED, QUEUE_FULL, EMPTY, PENDING = 255 };
+enum { OK = 0, UNKNOWN_VOLUME = 2, CONFLICT = 4, UNAVAILABLE, OUTCOME_UNKNOWN, ATTACHED = 9, SUPERSEDED, QUEUE_FULL, EMPTY, ROLLED_BACK = 15, PENDING = 255 };
 enum { EXCLUSIVE, TAKE_OVER, SHARED };
 enum { ENDED, LAPSED, LIVE };
 enum { KEEP, TO_RAM, UNCACHED };
@@ -182,14 +182,16 @@ static Record *begin(Actor *a, int kind, u32 volume, u32 block, u32 hurry, const
   return r;
 }
 
+static _Thread_local bool must_reopen;
+
 static int finish(Record *r, int status, const Answer *answer, const void *bytes) {
   r->end = now();
   if (status == OK && answer) r->version = answer->version, r->source = answer->source;
   if (status == OK && bytes) r->value = decode(r, bytes);
   atomic_thread_fence(memory_order_seq_cst);
-  r->status = status;
+  r->status = status, must_reopen |= status == ROLLED_BACK;
   bool hurried = r->timeout < PATIENT && (status == UNAVAILABLE || status == OUTCOME_UNKNOWN);
-  if (status >= UNAVAILABLE && status != ATTACHED && status != SUPERSEDED && !hurried)
+  if (status >= UNAVAILABLE && status != ATTACHED && status != SUPERSEDED && status != ROLLED_BACK && !hurried)
     fprintf(stderr, "%.3f kind %d volume %d block %d: %d %s\n", r->end / 1e9, r->kind, r->volume, r->block, status, onecopy_last_error());
   if (status == OUTCOME_UNKNOWN && r->volume == MAIN) board->given_up[board->given_ups++ % RING] = r->block;
   return status;
@@ -482,6 +484,7 @@ static void *family_thread(void *number) {
     if (handles[slot].volume != volume) close_volume(&handles[slot]);
     if (!board->family[0]) usleep(50000);
     else if (volume && open_volume(&handles[slot], volume)) member_call(&a, &handles[slot]), rest(&a, 1), wait_while_idle();
+    if (must_reopen) close_volume(&handles[slot]), must_reopen = false;
   }
   return NULL;
 }

@@ -67,6 +67,7 @@ STATUSES = [
     "empty",
     "closed",
     "failed",
+    "rolled back",
 ]
 OK, CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN, DISK_FULL, CORRUPT, REFUSED, PENDING = (
     0,

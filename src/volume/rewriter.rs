@@ -39,8 +39,10 @@ pub struct Closer {
 impl Closer {
     /// `volumes` is the list by which the tool decides.
     pub fn new(file: &ClusterFile, volumes: &Volumes, record: &map::Volume) -> Result<Self> {
-        let (volume, seen) =
-            (crate::block::open_again(file, record)?, Seen::of(volumes, record.id));
+        let (volume, seen) = (
+            crate::block::open_again(file, record)?.across_rollbacks(),
+            Seen::of(volumes, record.id),
+        );
         Ok(Self { file: file.clone(), record: record.clone(), seen, volume })
     }
 

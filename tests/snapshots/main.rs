@@ -8,6 +8,7 @@ mod detour;
 mod clones;
 mod commands;
 mod deletions;
+mod handles;
 mod increments;
 mod moments;
 mod promotions;

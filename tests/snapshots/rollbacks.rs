@@ -50,7 +50,7 @@ fn it_brings_back_the_size_and_the_holes_and_leaves_later_snapshots_and_incremen
         assert!(raw(&cluster, "db") == *image, "{name}");
     }
     // It had these in its cache.
-    assert_holds(&db, BLOCKS, 0);
+    assert_holds(&db.client().volume("db").unwrap(), BLOCKS, 0);
     cluster.onecopy("volume export db").arg(file("next")).arg("--since").arg(file("full")).ok();
     cluster.onecopy("volume import copy").arg(file("full")).arg(file("next")).ok();
     assert!(raw(&cluster, "copy") == first);
@@ -71,6 +71,7 @@ fn one_that_is_killed_bars_everyone_through_a_restart_until_it_is_run_again() {
     cluster.processes().into_iter().for_each(|role| cluster.kill(role));
     cluster.start_all().unwrap();
     cluster.settle();
+    let db = db.client().volume("db").unwrap();
     for refused in [db.read(0).map(drop), db.write(0, &pattern(0, 2)).map(drop)] {
         assert!(
             matches!(refused, Err(Error::Failed { cause: Failure::Attached, .. })),
@@ -90,7 +91,7 @@ fn one_that_is_killed_bars_everyone_through_a_restart_until_it_is_run_again() {
     }
     assert!(cluster.onecopy("status").ok().contains("rollback-unfinished"));
     rollback(&cluster).ok();
-    assert_holds(&db, BLOCKS, 0);
+    expect(&cluster, "db", BLOCKS, 0);
 }
 
 #[test]

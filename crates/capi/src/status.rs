@@ -43,6 +43,8 @@ pub enum OnecopyStatus {
     Closed,
     /// Anything else. The message says what.
     Failed,
+    /// The volume has been rolled back since it was opened. Drop what was read, and open it again.
+    RolledBack,
 }
 
 pub struct Fault(OnecopyStatus, String);
@@ -68,6 +70,7 @@ impl From<Error> for Fault {
             Error::Coordinators(_) | Error::ShardUnavailable => Status::Unavailable,
             Error::Attached(_) => Status::Attached,
             Error::Superseded => Status::Superseded,
+            Error::RolledBack(_) => Status::RolledBack,
             Error::QueueFull => Status::QueueFull,
             Error::Closed | Error::Inherited | Error::Cloned => Status::Closed,
             Error::Failed { cause, .. } => match cause {

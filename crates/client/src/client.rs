@@ -123,6 +123,11 @@ impl Client {
         self.0.hub.is_inherited()
     }
 
+    /// Whether it has closed, on request or by itself.
+    pub fn is_closed(&self) -> bool {
+        self.0.common.is_closed()
+    }
+
     /// `file`, with the coordinators that this node has heard of since it read that.
     #[doc(hidden)]
     pub fn with_coordinators(&self, file: &ClusterFile) -> ClusterFile {

@@ -38,6 +38,18 @@ pub enum Error {
     /// The volume's import has not finished.
     #[error("{}", Refusal::Importing(.0.clone()))]
     Importing(String),
+    /// The volume has been set back since this handle was opened.
+    #[error(
+        "volume {0:?} has been rolled back since it was opened; drop all that was read from it, \
+         and open it again"
+    )]
+    RolledBack(String),
+    /// The node [ends at a loss](crate::Options::ends_at_loss), and has closed.
+    #[error(
+        "an operator has accepted a loss, so blocks may have gone back; drop all that was read, \
+         and connect again"
+    )]
+    LossAccepted,
     /// The bytes to write are not one block.
     #[error("a block is exactly {BLOCK_SIZE} bytes, and this is {0}")]
     WrongLength(usize),

@@ -84,7 +84,8 @@ impl Site<'_> {
             true => Population::Reload,
             false => self.options.population.unwrap_or(self.file.population),
         };
-        NodeSettings { population, timeout: self.options.timeout, ..NodeSettings::default() }
+        let Options { timeout, ends_at_loss, .. } = *self.options;
+        NodeSettings { population, timeout, ends_at_loss, ..NodeSettings::default() }
     }
 
     /// The shares, and what the servers have told of their lanes.

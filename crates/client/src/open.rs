@@ -60,7 +60,7 @@ impl Client {
         let hub = &self.0.hub;
         let known = || find(hub.common.catalog.lock().volumes());
         if hub.common.is_closed() {
-            return Err(Error::Closed);
+            return Err(hub.common.why_closed());
         }
         let began = clock::now();
         let give_up = began + self.0.connect_timeout;
@@ -93,12 +93,13 @@ impl Client {
 
 impl Volume {
     /// Its size after every resize that ended before the call. Only the coordinators know that, so
-    /// it blocks, and fails if they do not answer or it has been deleted.
+    /// it blocks, and fails if they do not answer or it has been deleted or rolled back.
     #[doc(hidden)]
     pub fn confirmed_blocks(&self) -> Result<u64> {
         self.hub().check_origin()?;
         let volumes = Some(self.client().0.control.volumes()?);
         self.hub().on_map(&MapUpdate { volumes, ..MapUpdate::default() });
+        self.check_history()?;
         match self.blocks() {
             0 => Err(ControlError::from(Refusal::VolumeDeleted(self.name().into())).into()),
             blocks => Ok(blocks),

@@ -56,6 +56,11 @@ pub struct Options {
     pub lanes: Option<usize>,
     /// See [`Driver`].
     pub driver: Driver,
+    /// Whether the node closes when an operator accepts a loss, before any call reaches a shard that
+    /// has gone back. Set it if blocks refer to each other, or you keep what you have read.
+    // Off, as a program whose blocks each stand alone can go on, and earlier releases let it.
+    // See journal/handles-and-histories.md.
+    pub ends_at_loss: bool,
 }
 
 impl Default for Options {
@@ -71,6 +76,7 @@ impl Default for Options {
             max_in_flight: 1024,
             lanes: None,
             driver: Driver::default(),
+            ends_at_loss: false,
         }
     }
 }

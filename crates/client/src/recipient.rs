@@ -8,6 +8,7 @@ use onecopy_os::sync::Mutex;
 use onecopy_wire::{Time, Version};
 
 use crate::admission::Place;
+use crate::catalog::History;
 use crate::mailbox::{Delivery, Mailbox};
 use crate::{Completion, Error, Grant, Response, Result};
 
@@ -20,6 +21,8 @@ pub(crate) struct Recipient {
     pub tied_to: Option<Arc<OwnedFd>>,
     /// The caller's own, in place of the node's timeout.
     pub deadline: Option<Time>,
+    /// That of the caller's handle.
+    pub history: Option<History>,
 }
 
 #[derive(Clone)]
@@ -32,7 +35,7 @@ pub enum Destination {
 
 impl Recipient {
     fn new(to: Destination, tag: u64) -> Self {
-        Self { to, tag, place: Place::OfCall, tied_to: None, deadline: None }
+        Self { to, tag, place: Place::OfCall, tied_to: None, deadline: None, history: None }
     }
 
     pub fn by(self, deadline: Option<Time>) -> Self {

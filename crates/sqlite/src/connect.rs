@@ -40,8 +40,10 @@ impl Uri {
 
 /// The pool's size is set by the first connection that is open.
 fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
-    let mut options =
-        Options { label: format!("sqlite, pid {}", process::id()), ..Options::default() };
+    let label = format!("sqlite, pid {}", process::id());
+    // SQLite trusts its cached pages and schema while their counters are the same, and a loss
+    // lets those repeat.
+    let mut options = Options { label, ends_at_loss: true, ..Options::default() };
     if let Some(pool) = pool {
         options.cache = parse_size(pool).map_err(|why| Error::BadPool(why.to_string()))?;
     }
@@ -54,11 +56,12 @@ fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
     Ok(find_or_add(key, Some(&client)).unwrap_or(client))
 }
 
-/// This process's client for a cluster and a credential. If it has none, `new` becomes that.
+/// This process's client for a cluster and a credential. If it has none that is open, `new` becomes that.
 fn find_or_add(key: Key, new: Option<&Arc<Client>>) -> Option<Arc<Client>> {
     let mut clients = CLIENTS.find_or_take(Origin::here().number() as usize).value.lock();
     clients.retain(|(_, client)| client.strong_count() > 0);
-    let found = clients.iter().filter(|it| it.0 == key).find_map(|it| it.1.upgrade());
+    let found = clients.iter().filter(|it| it.0 == key).filter_map(|it| it.1.upgrade()).last();
+    let found = found.filter(|it| !it.is_closed());
     clients.extend(new.filter(|_| found.is_none()).map(|it| (key, Arc::downgrade(it))));
     found
 }

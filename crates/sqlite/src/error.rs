@@ -34,6 +34,8 @@ pub enum Error {
          open the database with a credential that may write, and with room on the disks"
     )]
     HotJournal,
+    #[error("{0}. A commit was under way: look whether the database has it before you repeat it")]
+    CutShort(Box<Self>),
     #[error("the credential is read-only; use one that may write")]
     ReadOnly,
     #[error("a storage server's disk is full; make room, and retry the transaction")]
@@ -90,6 +92,12 @@ impl Error {
 
     pub fn is_disk_full(&self) -> bool {
         self.failure() == Some(Failure::DiskFull)
+    }
+
+    /// Whether the volume has gone back, so that every later call of the connection fails too.
+    pub fn ends_history(&self) -> bool {
+        use onecopy_client::Error::{LossAccepted, RolledBack};
+        matches!(self, Self::Storage(RolledBack(_) | LossAccepted))
     }
 
     /// Whether it only denies a lock, before anything has been done under that.

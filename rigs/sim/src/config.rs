@@ -245,7 +245,12 @@ impl Config {
                 hot_loans: (seed % 3) as u32,
                 ..ServerSettings::default()
             },
-            node: NodeSettings { population, timeout: dice.pick(&[ms(6000), ms(30_000)]), resting },
+            node: NodeSettings {
+                population,
+                timeout: dice.pick(&[ms(6000), ms(30_000)]),
+                resting,
+                ends_at_loss: false,
+            },
             network_delay: dice.any_scale(us(20)..=ms(4)),
             read_delay: dice.any_scale(us(20)..=ms(10)),
             sync_delay: dice.any_scale(us(20)..=ms(10)),

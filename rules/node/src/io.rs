@@ -7,7 +7,7 @@ use onecopy_wire::session::{Failure, Placement, SnapshotRead, Source, ToServer};
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Time, Version};
 
-use super::{Grant, Update, Way};
+use super::{Grant, Setback, Update, Way};
 use onecopy_protocol::copies::CopyEvent;
 
 /// The caller's name for an operation. Unique among those not yet completed.
@@ -125,6 +125,8 @@ pub trait NodeNet<P> {
     fn complete(&mut self, op: OpId, outcome: Outcome<P>);
     /// Tells the grant of an engine's operation, just before it ends.
     fn granted(&mut self, op: OpId, grant: Grant);
+    /// Says why operations are about to fail.
+    fn note_setback(&mut self, _: Setback<'_>) {}
     /// Reports a change to a cached copy.
     fn observe(&mut self, event: CopyEvent);
 }

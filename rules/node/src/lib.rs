@@ -34,6 +34,7 @@ mod requests;
 mod resting;
 mod retries;
 mod riders;
+mod setbacks;
 mod shard;
 mod shares;
 mod traffic;
@@ -53,6 +54,7 @@ use onecopy_wire::session::{ToNode, ToServer};
 use onecopy_wire::{Block, BlockAddr, NodeLane, ServerId, ShardId, Time};
 pub use resting::Resting;
 use rustc_hash::{FxHashMap, FxHashSet};
+pub use setbacks::Setback;
 pub use shares::{MAX_NODE_LANES, Rank, Shares};
 pub use updates::Update;
 pub use ways::Way;
@@ -87,6 +89,8 @@ pub struct NodeSettings {
     pub timeout: Duration,
     /// See [`Resting`].
     pub resting: Resting,
+    /// Whether an accepted loss fails all its operations. Its owner must then submit no more.
+    pub ends_at_loss: bool,
 }
 
 impl Default for NodeSettings {
@@ -95,6 +99,7 @@ impl Default for NodeSettings {
             population: Population::default(),
             timeout: Duration::from_secs(30),
             resting: Resting::default(),
+            ends_at_loss: false,
         }
     }
 }
@@ -285,8 +290,10 @@ impl<F: Frames + ?Sized> Node<F> {
     /// The coordinators sent part of the map.
     pub fn on_map(&mut self, io: &mut Io<'_, F>, update: MapUpdate) {
         update.servers.iter().for_each(|servers| self.relays.learn(servers));
-        if update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard)).is_some() {
+        if let Some(old) = update.volumes.and_then(|heard| merge_volumes(&mut self.volumes, heard))
+        {
             self.shares.sharding.follow(&self.volumes);
+            self.end_rolled_back(io, &old);
             self.reclaimer.visit_all(self.frames.slots());
             self.drop_fetched_of_deleted_volumes(io);
         }
@@ -330,10 +337,12 @@ impl<F: Frames + ?Sized> Node<F> {
 
     /// Takes in an entry. Says whether the shard has a new primary.
     fn adopt(&mut self, io: &mut Io<'_, F>, entry: ShardEntry) -> bool {
+        if self.shows_loss(&entry) {
+            self.note_loss(io);
+        }
         let Some(shard) = self.shards.get_mut(entry.shard.0 as usize) else { return false };
         let Some(old) = merge_entry(&mut shard.entry, entry) else { return false };
         shard.has_changed_term |= old.term != entry.term;
-        self.has_heard_of_loss |= entry.loss_accepted_below > old.loss_accepted_below;
         self.relink(&old);
         if !self.has_shard(entry.shard) {
             return false;

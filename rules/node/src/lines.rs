@@ -155,6 +155,13 @@ impl<P> Lines<P> {
         self.0.keys().copied()
     }
 
+    /// Lets the time run out for all who wait for the chosen blocks.
+    pub fn make_overdue(&mut self, is_chosen: impl Fn(BlockAddr) -> bool) {
+        for (_, line) in self.0.iter_mut().filter(|it| is_chosen(*it.0)) {
+            line.waiting.iter_mut().for_each(|it| it.deadline = Time::ZERO);
+        }
+    }
+
     pub fn batch(&mut self, addr: BlockAddr) -> Option<&mut Batch<P>> {
         if let Step::Serving(batch) = &mut self.0.get_mut(&addr)?.step { Some(batch) } else { None }
     }

@@ -92,7 +92,9 @@ impl EngineVolume {
     /// Gives the error of a superseded engine its real cause.
     pub(super) fn explain(&self, error: Error) -> Error {
         match error {
-            Error::Closed | Error::Failed { cause: Failure::Attached, .. }
+            Error::Closed
+            | Error::RolledBack(_)
+            | Error::Failed { cause: Failure::Attached, .. }
                 if attachment_state(&self.volume) == Some(AttachmentState::Superseded) =>
             {
                 Error::Superseded

@@ -181,6 +181,10 @@ impl EngineVolume {
             EngineRequest::DiscardIf(block, version) => Request::DiscardIf(block, version),
         });
         match (request, prepared) {
+            // The address is that of the live volume's block.
+            (EngineRequest::Claim(_), _) if let Err(error) = self.volume.refuse_snapshot() => {
+                Prepared::Done(Err(error))
+            }
             (EngineRequest::Claim(_), Prepared::ForRuntime(addr, _)) => {
                 Prepared::ForRuntime(addr, Operation::Claim)
             }

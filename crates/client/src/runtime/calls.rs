@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Common;
 use crate::admission::Places;
+use crate::catalog::History;
 use crate::mailbox::Delivery;
 use crate::queue::has_hung_up;
 use crate::recipient::{Destination, Recipient};
@@ -97,8 +98,8 @@ impl Calls {
         {
             mailbox.leave_update(*update);
         }
-        let result =
-            result_of(outcome, block, closed).map_err(|error| explain(error, discards, common));
+        let result = result_of(outcome, block, closed)
+            .map_err(|error| explain(error, (discards, recipient.history), common));
         match &recipient.to {
             Destination::Mailbox(mailbox) if grant.is_some() && !is_write => {
                 let completion = Completion { tag: recipient.tag, result };
@@ -120,8 +121,20 @@ impl Calls {
     }
 }
 
-fn explain(error: Error, discards: Option<VolumeId>, common: &Common) -> Error {
+fn explain(
+    error: Error,
+    (discards, history): (Option<VolumeId>, Option<History>),
+    common: &Common,
+) -> Error {
+    let rolled_back = || {
+        let catalog = common.catalog.lock();
+        catalog.volumes().name_of(history.filter(|it| it.has_ended(catalog.volumes()))?.volume)
+    };
     match error {
+        // The write may be in the snapshot that the volume went back to, or have outlasted the loss.
+        error if error.is_outcome_unknown() => error,
+        Error::Failed { .. } if common.has_ended_at_loss() => Error::LossAccepted,
+        Error::Failed { .. } if let Some(name) = rolled_back() => Error::RolledBack(name),
         Error::Failed { block, cause: Failure::DiskFull } if let Some(volume) = discards => {
             let catalog = common.catalog.lock();
             let oldest = catalog.volumes().snapshots_of(volume).first();
@@ -132,7 +145,7 @@ fn explain(error: Error, discards: Option<VolumeId>, common: &Common) -> Error {
             Some((server, why)) => Error::Refused(format!("cannot use server {server}: {why}")),
             None => error,
         },
-        Error::Closed if common.is_copy() => Error::Cloned,
+        Error::Closed => common.why_closed(),
         error => error,
     }
 }

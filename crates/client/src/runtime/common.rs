@@ -82,6 +82,7 @@ pub(crate) struct Common {
     chores: Mutex<Vec<Chore>>,
     is_closed: AtomicBool,
     is_copy: AtomicBool,
+    has_ended_at_loss: AtomicBool,
 }
 
 impl Common {
@@ -114,6 +115,7 @@ impl Common {
             chores: Mutex::default(),
             is_closed: false.into(),
             is_copy: false.into(),
+            has_ended_at_loss: false.into(),
         }
     }
 
@@ -193,8 +195,24 @@ impl Common {
         self.note_closed();
     }
 
-    pub(super) fn is_copy(&self) -> bool {
-        self.is_copy.load(SeqCst)
+    pub(super) fn end_at_loss(&self) {
+        self.has_ended_at_loss.store(true, SeqCst);
+        self.note_loss();
+        self.note_closed();
+    }
+
+    pub fn has_ended_at_loss(&self) -> bool {
+        self.has_ended_at_loss.load(SeqCst)
+    }
+
+    pub fn why_closed(&self) -> Error {
+        if self.is_copy.load(SeqCst) {
+            Error::Cloned
+        } else if self.has_ended_at_loss() {
+            Error::LossAccepted
+        } else {
+            Error::Closed
+        }
     }
 
     /// Without a poller no recall would be heard, so the frames must go.

@@ -111,8 +111,8 @@ impl Volume {
         }
         if !rest.is_empty() {
             outstanding.count += rest.len();
-            let rest = Remainder::batch(Recipient::of(outstanding.mailbox(), 0).by(deadline), rest);
-            hub.submit_remainder(rest);
+            let recipient = self.in_history(Recipient::of(outstanding.mailbox(), 0).by(deadline));
+            hub.submit_remainder(Remainder::batch(recipient, rest));
         }
         hub.send(unsent);
         while outstanding.count > 0 {
@@ -188,7 +188,7 @@ impl Volume {
         let mut outstanding = Outstanding::new(self.hub());
         outstanding.count = 1;
         let recipient = Recipient::of_range(outstanding.mailbox()).by(self.deadline());
-        let range = Remainder::discards(recipient, self.id, blocks);
+        let range = Remainder::discards(self.in_history(recipient), self.id, blocks);
         self.hub().submit_remainder(range);
         outstanding.next().await.completion.result.map(drop)
     }

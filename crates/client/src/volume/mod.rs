@@ -3,6 +3,7 @@
 mod asynchronous;
 mod blocking;
 mod calls;
+mod history;
 mod settle;
 mod snapshot;
 mod update;
@@ -26,6 +27,7 @@ use crate::{Client, Error, Page, Recording, Request, Response, Result, WriteOpti
 /// An array of blocks, read and written through its client's cache. Clones are cheap.
 ///
 /// Each block is linearizable: a read returns the latest write that was acknowledged to any node.
+/// After a rollback of the volume, every call fails with [`Error::RolledBack`]: open it again.
 /// One that was opened as `VOLUME@NAME` is a snapshot. It can only be read, and is never cached.
 #[derive(Clone, Debug)]
 pub struct Volume {
@@ -103,7 +105,7 @@ impl Volume {
         &self.name
     }
 
-    /// Its size in blocks, as the node last heard. Zero once it is deleted.
+    /// Its size in blocks, as the node last heard. Zero once it is deleted or rolled back.
     pub fn blocks(&self) -> u64 {
         if self.hub().is_inherited() { 0 } else { self.watch.blocks() }
     }
@@ -145,7 +147,8 @@ impl Volume {
     /// and rather than wait for room among the operations in flight. Errors are left for the real read to meet.
     pub fn prefetch(&self, blocks: impl IntoIterator<Item = u64>) -> usize {
         let hub = self.hub();
-        let (mut taken, recipient) = (0, Recipient::of_prefetch().by(self.deadline()));
+        let (mut taken, recipient) =
+            (0, self.in_history(Recipient::of_prefetch().by(self.deadline())));
         let mut unsent = LaneSet::default();
         for addr in
             blocks.into_iter().map_while(|block| self.addr(block).filter(|_| !self.is_snapshot()))
@@ -189,7 +192,7 @@ impl Volume {
         operation: Operation<&Block>,
         recipient: Recipient,
     ) -> LaneSet {
-        self.hub().submit((&self.watch, addr), operation, recipient)
+        self.hub().submit((&self.watch, addr), operation, self.in_history(recipient))
     }
 
     /// The same, and a read may be part of a run. A batch's reads are not: it says what it wants.

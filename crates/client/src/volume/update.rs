@@ -110,8 +110,8 @@ impl Volume {
             let (page, running) =
                 self.await_turn(&mut outstanding, (addr, deadline), last_try).await?;
             let began = clock::now();
-            let decision =
-                run(&mut change, &page, running, outstanding.expect().by(Some(deadline)))?;
+            let recipient = self.in_history(outstanding.expect().by(Some(deadline)));
+            let decision = run(&mut change, &page, running, recipient)?;
             let version = match outstanding.next().await.completion.result {
                 Err(Error::Conflict { .. }) => {
                     last_try = Some(clock::now() - began);

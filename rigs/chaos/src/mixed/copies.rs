@@ -184,7 +184,7 @@ impl Operator {
         })
     }
 
-    fn expect_record(&self, when: &str) -> Result<()> {
+    fn expect_record(&mut self, when: &str) -> Result<()> {
         let found = insist(|| self.ledger.read())??;
         expect(&found, std::slice::from_ref(&self.ledger.image), &format!("{} {when}", self.name))
     }

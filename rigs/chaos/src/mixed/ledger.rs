@@ -68,7 +68,9 @@ impl Ledger {
     }
 
     /// What its own node reads now. The outer error says that some read was not answered.
-    pub fn read(&self) -> Result<Result<Image>> {
+    pub fn read(&mut self) -> Result<Result<Image>> {
+        // A rollback ends the handle, and leaves the node's cache.
+        self.volume = self.volume.client().volume(self.volume.name())?;
         read(&self.volume)
     }
 }

@@ -212,11 +212,7 @@ impl Cx<'_> {
         let Host { ram, volumes, work, nodes, by_volume, sharding, .. } = self.host;
         if let Some(old) = merge_volumes(volumes, without_bases(heard)) {
             sharding.follow(volumes);
-            let mut sizes =
-                old.by_id.iter().filter_map(|(id, it)| Some((it, volumes.by_id.get(id)?)));
-            if sizes.any(|(old, new)| old.blocks != new.blocks) {
-                nodes.note_resize(volumes.revision);
-            }
+            nodes.follow_volumes(&old, volumes);
             work.note_volumes_changed();
             ram.set_limits(volumes);
             by_volume.follow(volumes);

@@ -62,6 +62,8 @@ impl Primary {
             return Some(self.log.term());
         }
         let concerns = |addr: BlockAddr| addr.volume() == volume;
+        // One that waits for a snapshot's old bytes has no time limit, and might outlast the attachment.
+        self.drop_writes_but_of(cx, holder, volume);
         let is_clear = self.log.may_cache(cx.now)
             && !self.log.is_writing_any(concerns)
             && !self.directory.readers().chain(self.writes.in_line()).any(|it| concerns(it.addr))

@@ -81,8 +81,12 @@ impl Primary {
     }
 }
 
-/// What to answer if the request's block is in no volume.
+/// What to answer if the request's block is in no volume, or it may be of an earlier history.
 fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
+    // Its node has been sent the volumes by now, and sends it again only if it is of this history.
+    if cx.host.nodes.histories.may_be_earlier(request.addr.volume(), request.volumes_revision) {
+        return Some(Reply::Busy);
+    }
     let volumes = &cx.host.volumes;
     // A shrink discards the blocks that it has cut off.
     let is_discard = matches!(request.action, Action::Write(write) if write.content.is_none());

@@ -7,6 +7,7 @@
 mod attachments;
 mod contests;
 mod from_nodes;
+mod histories;
 mod nodes;
 mod proofs;
 mod reach;

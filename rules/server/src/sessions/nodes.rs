@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::attachments::GONE;
 use super::contests::Contests;
+use super::histories::Histories;
 use super::reach::Reach;
 use crate::ConnId;
 use crate::lane::host::Cx;
@@ -148,8 +149,9 @@ pub(crate) struct Nodes {
     last_of_others: LogicalTime,
     told_at: Time,
     last_deletion: LastDeletion,
-    /// The revision of the volumes with which it last heard of a new size.
-    last_resize: u64,
+    /// The revision of the volumes with which it last heard of a new size or history.
+    last_change: u64,
+    pub histories: Histories,
     revision: u64,
     heard_lately: u32,
     heard_until: Time,
@@ -164,7 +166,11 @@ pub(crate) struct Nodes {
 impl Nodes {
     /// Any of the `volumes` may have got its size just before this lane began.
     pub fn new(volumes: &Volumes) -> Self {
-        Self { last_resize: volumes.revision, ..Self::default() }
+        Self {
+            last_change: volumes.revision,
+            histories: Histories::new(volumes),
+            ..Self::default()
+        }
     }
 
     pub fn tick(&mut self, now: Time) {
@@ -203,9 +209,12 @@ impl Nodes {
         now < self.queue_until
     }
 
-    /// Some volume has a new size in this revision, which nodes must hear of before their next lease.
-    pub fn note_resize(&mut self, revision: u64) {
-        self.last_resize = revision;
+    /// Nodes must hear of a volume's new size or history before their next answer or lease.
+    pub fn follow_volumes(&mut self, old: &Volumes, new: &Volumes) {
+        let mut sizes = old.by_id.iter().filter_map(|(id, it)| Some((it, new.by_id.get(id)?)));
+        if self.histories.follow(old, new) || sizes.any(|(old, new)| old.blocks != new.blocks) {
+            self.last_change = new.revision;
+        }
     }
 
     pub(super) fn is_crowded(&self) -> bool {
@@ -532,7 +541,7 @@ impl Cx<'_> {
     /// from the coordinators would otherwise go on renewing a deleted volume's frames.
     pub(super) fn tell_of_deletions(&mut self, conn: ConnId, known: u64) {
         let (nodes, volumes) = (&mut self.host.nodes, &self.host.volumes);
-        let needed = nodes.last_deletion.revision(volumes).max(nodes.last_resize);
+        let needed = nodes.last_deletion.revision(volumes).max(nodes.last_change);
         if known < needed
             && let Some(it) =
                 nodes.connections.get_mut(&conn).filter(|it| it.told_deletion < needed)

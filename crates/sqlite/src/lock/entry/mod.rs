@@ -380,16 +380,14 @@ impl LockEntry {
 }
 
 /// Repeats a read that learns a commit's outcome, since SQLite would report its error as a failed
-/// commit. Nothing stands on a deleted volume.
+/// commit. Nothing stands on a deleted volume, and nothing can be learnt of a history that has ended.
 fn insist<T>(mut read: impl FnMut() -> Result<T>) -> Result<T> {
     let mut has_said = false;
     loop {
         match read() {
-            done @ (Ok(_)
-            | Err(Error::Storage(onecopy_client::Error::Failed {
-                cause: Failure::UnknownVolume,
-                ..
-            }))) => return done,
+            Ok(done) => return Ok(done),
+            Err(error) if error.failure() == Some(Failure::UnknownVolume) => return Err(error),
+            Err(error) if error.ends_history() => return Err(Error::CutShort(Box::new(error))),
             Err(error) if !has_said => {
                 has_said = true;
                 say(&format!("a commit waits to learn its outcome: {error}"));

@@ -13,7 +13,9 @@ use onecopy_protocol::guard::Guard;
 use onecopy_protocol::places;
 use onecopy_wire::sequence::LONGEST_TURN;
 use onecopy_wire::session::{Action, Reply, Request, ToNode, Write};
-use onecopy_wire::{Block, BlockAddr, Bytes, Checksum, Content, LogicalTime, Time};
+use onecopy_wire::{
+    Block, BlockAddr, Bytes, Checksum, Content, LogicalTime, NodeId, Time, VolumeId,
+};
 
 use crate::ConnId;
 use crate::admission::Place;
@@ -256,6 +258,13 @@ impl Primary {
         if Guard::HeldWriteEndsWithLink.holds() {
             self.drop_held(cx, |held| held.caller.sender.conn == conn);
         }
+    }
+
+    /// Drops the held writes of a volume that `holder` has attached, but for its own.
+    pub fn drop_writes_but_of(&mut self, cx: &mut Cx<'_>, holder: NodeId, volume: VolumeId) {
+        self.drop_held(cx, |HeldWrite { caller, .. }| {
+            caller.addr.volume() == volume && caller.sender.node != holder
+        });
     }
 
     /// So a node that is frozen or cut off delays others no longer than with a turn.
