@@ -60,10 +60,12 @@ fn bank_of(size: &str, setup: &str) -> (TestCluster, Shell) {
     (cluster, shell)
 }
 
-/// So few accounts that deleting them all stores no journal. They lie in several shards.
+/// So few accounts that deleting them all stores no journal. They lie in several shards, and
+/// another table makes the database long enough for such a commit.
 fn small_accounts() -> (TestCluster, Shell) {
     let (cluster, mut shell) = bank("");
-    assert_eq!(shell.run("DELETE FROM accounts WHERE id > 400; VACUUM;"), "");
+    let padding = "CREATE TABLE padding AS SELECT zeroblob(1000000);";
+    assert_eq!(shell.run(&format!("DELETE FROM accounts WHERE id > 400; VACUUM; {padding}")), "");
     (cluster, shell)
 }
 

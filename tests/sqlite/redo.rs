@@ -131,5 +131,37 @@ fn the_layout_stays_as_0_5_0_knows_it_until_the_upgrade_is_finalized() {
     };
     assert_eq!(layout_in_a_commit(), 2);
     eventually("it is finalized", || cluster.onecopy("upgrade finalize").output().status.success());
-    eventually("the new layout is used", || layout_in_a_commit() == 3);
+    eventually("the new layout is used", || layout_in_a_commit() == 4);
+}
+
+/// Its writer has died with it out of place.
+fn unfinished_commit() -> TestCluster {
+    let (cluster, _) = small_accounts();
+    drop(once_stopped(lone_committer(cluster.file_path(), "after")));
+    assert_eq!(layout(&cluster), 4);
+    cluster
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn one_outlasts_a_shrink_that_spares_the_database() {
+    let cluster = unfinished_commit();
+    cluster.onecopy("volume resize db --size 3MiB --yes").ok();
+    assert_eq!(read_only(&cluster).run(COUNT), "0\nok");
+    assert_eq!(Shell::open(cluster.file_path()).run(COUNT), "0\nok");
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn one_that_lacks_a_block_is_an_error_until_that_is_back() {
+    let cluster = unfinished_commit();
+    let (volume, slots) = (cluster.client(0).volume("db").unwrap(), [33, 34]);
+    let pages = volume.read_many(slots).unwrap();
+    volume.discard_range(33..35).unwrap();
+    let (mut shell, said) = Shell::try_open(cluster.file_path(), "db");
+    assert!((said + &shell.run(COUNT)).contains("lacks blocks of the database's last commit"));
+    drop(shell);
+    let blocks = slots.into_iter().zip(pages.iter().map(|it| &it[..]));
+    volume.write_many(blocks, Default::default()).unwrap();
+    assert_eq!(Shell::open(cluster.file_path()).run(COUNT), "0\nok");
 }

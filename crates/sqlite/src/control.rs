@@ -8,6 +8,7 @@ use onecopy_wire::version::ClusterVersion;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Error, Result};
+use crate::redo::Mark;
 use crate::ring::Ring;
 
 pub const CONTROL_BLOCK: u64 = 0;
@@ -16,8 +17,10 @@ pub const MAX_HOLDERS: usize = 350;
 const MAGIC: &[u8; 15] = b"onecopy sqlite\n";
 const LAYOUT: u8 = 2;
 /// The same, while there is a [`Files::redo`]. Earlier releases would pass over that, so they must refuse it.
-const REDO_LAYOUT: u8 = 3;
-pub const REDO_SINCE: ClusterVersion = ClusterVersion(7);
+const REDO_LAYOUT: u8 = 4;
+pub const REDO_SINCE: ClusterVersion = ClusterVersion(8);
+/// The same while the commit is one of 0.6.0, which kept its blocks in the ring.
+const RING_REDO_LAYOUT: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum File {
@@ -95,10 +98,10 @@ pub struct Files {
     /// How many journals have been emptied, or have stayed in memory until their commit.
     pub journals: u64,
     pub ring: Ring,
-    /// Where the ring has a commit whose blocks may not be in place. Its writer has the exclusive
+    /// A commit whose blocks may not be in place. Its writer has the exclusive
     /// lock, or nobody has any. It is stored after the claim.
     #[serde(skip)]
-    pub redo: Option<u64>,
+    pub redo: Option<Mark>,
 }
 
 impl Files {
@@ -142,9 +145,11 @@ impl Control {
     pub fn decode(block: &Block) -> Result<Self> {
         match block.strip_prefix(MAGIC) {
             Some([1, body @ ..]) => Self::decode_layout_1(body).map_err(|_| Error::Foreign),
-            Some([LAYOUT | REDO_LAYOUT, body @ ..]) => {
-                let (rest, claim, redo): (Self, _, _) =
+            Some([LAYOUT | RING_REDO_LAYOUT | REDO_LAYOUT, body @ ..]) => {
+                // What an earlier layout lacks is zeros, which read as `None`.
+                let (rest, claim, position, slots): (Self, _, Option<_>, _) =
                     postcard::from_bytes(body).map_err(|_| Error::Foreign)?;
+                let redo = position.map(|position| Mark { position, slots });
                 Ok(Self { files: Files { redo, ..rest.files }, claim, ..rest })
             }
             Some([later, ..]) => Err(Error::LaterLayout(*later)),
@@ -170,8 +175,12 @@ impl Control {
     /// An earlier release may have let more than [`MAX_HOLDERS`] in.
     pub fn encode(&self) -> Result<Block> {
         let mut block = [0; BLOCK_SIZE];
-        let layout = if self.files.redo.is_some() { REDO_LAYOUT } else { LAYOUT };
-        postcard::to_slice(&(MAGIC, layout, self, self.claim, self.files.redo), &mut block)
+        let (layout, position, slots) = match self.files.redo {
+            None => (LAYOUT, None, None),
+            Some(Mark { position, slots: None }) => (RING_REDO_LAYOUT, Some(position), None),
+            Some(Mark { position, slots }) => (REDO_LAYOUT, Some(position), slots),
+        };
+        postcard::to_slice(&(MAGIC, layout, self, self.claim, position, slots), &mut block)
             .map_err(|_| Error::Busy)?;
         Ok(block)
     }

@@ -22,6 +22,11 @@ pub enum Error {
          copy them; retry the transaction, and enlarge the volume if that is small or nearly full"
     )]
     SnapshotLost,
+    #[error(
+        "the volume lacks blocks of the database's last commit, as after a shrink or an accepted \
+         loss; go back to a snapshot or a backup"
+    )]
+    CommitMissing,
     #[error("cannot keep this transaction's pages in a temporary file; set TMPDIR: {0}")]
     Copy(std::io::Error),
     #[error(

@@ -7,6 +7,7 @@
 
 use onecopy_client::{BLOCK_SIZE, Block, Placement};
 use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::crc32c;
 use serde::{Deserialize, Serialize};
 
 use crate::blocks::Write;
@@ -74,13 +75,23 @@ impl Ring {
     }
 }
 
-pub fn encode_list(indexes: &[u64]) -> Block {
-    let mut block = [0; BLOCK_SIZE];
-    postcard::to_slice(indexes, &mut block).expect("the largest group's indexes fit a block");
+/// The first block of a group.
+#[derive(Serialize, Deserialize)]
+pub struct List {
+    pub indexes: Vec<u64>,
+    /// The CRC-32C of each saved block. 0.6.0 and earlier wrote none, and read none.
+    pub checksums: Vec<u32>,
+}
+
+pub fn encode_list(indexes: &[u64], saved: &[Block]) -> Block {
+    let checksums = saved.iter().map(|it| crc32c(it)).collect();
+    let (list, mut block) = (List { indexes: indexes.to_vec(), checksums }, [0; BLOCK_SIZE]);
+    postcard::to_slice(&list, &mut block).expect("the largest group's list fits a block");
     block
 }
 
-/// A block that was overwritten gives nonsense, so look at the tail afterwards.
-pub fn decode_list(block: &Block) -> Vec<u64> {
-    postcard::from_bytes(block).unwrap_or_default()
+/// `None` for the zeros that a shrink leaves, as no group is empty. A block that was overwritten may
+/// also give nonsense, so look at the tail afterwards.
+pub fn decode_list(block: &Block) -> Option<List> {
+    postcard::from_bytes::<List>(block).ok().filter(|it| !it.indexes.is_empty())
 }

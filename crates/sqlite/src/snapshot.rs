@@ -8,6 +8,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use onecopy_client::{BLOCK_SIZE, Block, Page, Version, Volume};
+use onecopy_wire::crc32c;
 use rustc_hash::FxHashMap;
 
 use crate::blocks::{self, BLOCK};
@@ -15,7 +16,7 @@ use crate::control::{Control, File, Files, Level};
 use crate::error::{Error, Result};
 use crate::originals::Originals;
 use crate::redo::Redo;
-use crate::ring::{self, Ring};
+use crate::ring::{self, List, Ring};
 use crate::spool::Spool;
 
 /// How many blocks are read at once.
@@ -73,14 +74,13 @@ impl Snapshot {
     /// Of the latest commit. It waits for no writer, dead or alive.
     pub fn latest(volume: &Volume) -> Result<Self> {
         loop {
-            let (files, quiet) = look(volume, journal_version(volume)?)?;
-            let redo = files.redo.map(|it| Redo::read(volume, files.ring, it));
-            let redo = redo.transpose()?;
-            if let Some(redo) = &redo
-                && redo.position < Control::read(volume)?.files.ring.tail
-            {
-                continue;
+            let (mut files, quiet) = look(volume, journal_version(volume)?)?;
+            let mut redo = files.redo.map(|it| Redo::read(volume, files.ring, it));
+            // Then each of its blocks is in place, or a later group has saved it.
+            if redo.is_some() && Control::read(volume)?.files.redo != files.redo {
+                (files.redo, redo) = (None, None);
             }
+            let redo = redo.transpose()?;
             let mut snapshot = Self { quiet, ..Self::at(volume, files, redo.as_ref()) };
             if files.length(File::Journal) == 0 {
                 return Ok(snapshot);
@@ -178,13 +178,20 @@ impl Snapshot {
         self.require_in(ring)?;
         let (mut next, mut saved) = (self.position, FxHashMap::default());
         while next < ring.head.min(self.position + BATCH) {
-            let indexes = ring::decode_list(&*self.volume.scan(ring.block(next))?);
-            for (position, &index) in (next + 1..).zip(&indexes).filter(|it| self.lacks(*it.1)) {
-                saved.entry(index).or_insert(ring.block(position));
+            let list = ring::decode_list(&*self.volume.scan(ring.block(next))?);
+            let List { indexes, checksums } = list.ok_or(Error::SnapshotLost)?;
+            for (at, &index) in indexes.iter().enumerate().filter(|it| self.lacks(*it.1)) {
+                let place = ring.block(next + 1 + at as u64);
+                saved.entry(index).or_insert((place, checksums.get(at).copied()));
             }
             next += 1 + indexes.len() as u64;
         }
-        let pages = blocks::scan(&self.volume, saved.values().copied())?;
+        let pages = blocks::scan(&self.volume, saved.values().map(|it| it.0))?;
+        // A shrink may have cut the ring off, and a growth have left zeros there.
+        if saved.values().zip(&pages).any(|(it, page)| it.1.is_some_and(|it| it != crc32c(&**page)))
+        {
+            return Err(Error::SnapshotLost);
+        }
         self.require_in(Control::read(&self.volume)?.files.ring)?;
         saved.keys().zip(pages).try_for_each(|(&index, page)| self.keep(index, &page))?;
         self.position = next;

@@ -206,6 +206,7 @@ impl Database {
             return Ok(());
         }
         (self.last_read, self.prepared) = (None, None);
+        self.lock.lock_entry().free_journal()?;
         let (ring, group) = self.prepare_group()?;
         let saves = ring.writes(group.iter().flatten());
         // A reader that has begun since the first gap lacks the journal's new pages.
@@ -235,8 +236,9 @@ impl Database {
     }
 
     fn read_group(&mut self, indexes: &[u64]) -> Result<Vec<Block>> {
-        let list = (!indexes.is_empty()).then(|| ring::encode_list(indexes));
-        Ok(list.into_iter().chain(self.read_committed(indexes)?).collect())
+        let saved = self.read_committed(indexes)?;
+        let list = (!indexes.is_empty()).then(|| ring::encode_list(indexes, &saved));
+        Ok(list.into_iter().chain(saved).collect())
     }
 
     /// The indexes of the unsent blocks that some snapshot may have.

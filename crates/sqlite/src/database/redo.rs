@@ -8,10 +8,10 @@ use onecopy_client::{Failure, Placement};
 use super::{Database, Stage};
 use crate::control::File;
 use crate::error::Result;
-use crate::redo::{MAX_BLOCKS, Redo};
-use crate::ring::Ring;
+use crate::redo::{self, MAX_BLOCKS, Redo};
+use crate::ring::{self, Ring};
 
-/// A group that is in the ring, and has yet to be published.
+/// A commit that has been written, and has yet to be published.
 pub(super) struct Prepared {
     redo: Arc<Redo>,
     ring: Ring,
@@ -31,6 +31,7 @@ impl Database {
         let Some(unsent) = self.unsent(File::Database) else { return false };
         let is_in_volume = |&index: &u64| File::Database.block(index) < self.volume.blocks();
         unsent.blocks.len() <= MAX_BLOCKS
+            && redo::lies_within(unsent.blocks.len(), unsent.length)
             && unsent.blocks.keys().all(is_in_volume)
             && self.declared_length == Some(unsent.length)
             // A connection takes the page size from the first block as it opens, without a lock.
@@ -38,7 +39,7 @@ impl Database {
             && self.lock.lock_entry().may_commit_redo()
     }
 
-    /// Writes the group, and with it puts the last commit's blocks in place.
+    /// Writes the group and the new blocks, and with them puts the last commit's blocks in place.
     fn prepare(&mut self) -> Result<Option<Prepared>> {
         self.lock.confirm()?;
         let last = self.lock.lock_entry().unplaced().cloned();
@@ -46,18 +47,19 @@ impl Database {
         let (ring, indexes) = (files.ring, self.overwritten(files));
         let unsent = self.unsent(File::Database).into_iter().flat_map(|it| &it.blocks);
         let blocks = unsent.map(|(&index, bytes)| (index, Arc::new(**bytes))).collect();
-        let redo = Redo { position: ring.head, blocks };
-        if ring != self.ring() || !ring.has_room(indexes.len() + redo.blocks.len(), 0) {
+        let Some(redo) = Redo::new(ring.head, blocks, files.redo) else { return Ok(None) };
+        let has_room = ring.has_room(indexes.len(), redo::journal_length(redo.blocks.len()));
+        if ring != self.ring() || !has_room || indexes.is_empty() {
             return Ok(None);
         }
         let saved = match self.read_committed(&indexes) {
             Err(error) if error.failure() == Some(Failure::Corrupt) => return Ok(None),
             saved => saved?,
         };
-        let list = redo.list(&indexes);
-        let group = once(&list).chain(&saved).chain(redo.blocks.values().map(|it| &**it));
-        let mut writes = Vec::from_iter(ring.writes(group));
+        let list = ring::encode_list(&indexes, &saved);
+        let mut writes = Vec::from_iter(ring.writes(once(&list).chain(&saved)));
         let ring = ring.appended(writes.len());
+        writes.extend(redo.writes_to_slots());
         match &last {
             Some(last) => writes.extend(last.writes_before(Some(&redo))),
             // This tells snapshots that a writer has come.

@@ -295,10 +295,10 @@ impl LockEntry {
 
     /// Says whether it won. If not, the control block may have been read again.
     fn swap(&mut self, entry: Option<Holder>, mut files: Files) -> Result<bool> {
-        if let Some(position) = files.redo.take_if(|_| self.is_exclusive())
-            && self.placed != Some(position)
+        if let Some(mark) = files.redo.take_if(|_| self.is_exclusive())
+            && self.placed != Some(mark.position)
         {
-            return self.place(position).map(|()| false);
+            return self.place(mark).map(|()| false);
         }
         let [before, after] = [self.mine(), entry].map(|it| it.map(|it| it.level));
         let is_spent = |claim: &Claim| match claim.id == self.id {

@@ -15,7 +15,7 @@ use crate::blocks::Versions;
 use crate::control::{File, Files, Holder, Level, REDO_SINCE};
 use crate::error::{Error, Result};
 use crate::lock::HEARTBEAT;
-use crate::redo::Redo;
+use crate::redo::{Mark, Redo};
 use crate::snapshot::Snapshot;
 
 /// The next transaction has this long to come to its commit.
@@ -42,7 +42,7 @@ impl LockEntry {
             && self.files().length(File::Journal) == 0
     }
 
-    /// Commits blocks that are in the ring. `change` publishes them, and the last must be in place.
+    /// Commits blocks that are in their slots. `change` publishes them, and the last must be in place.
     pub fn commit_redo(&mut self, redo: &Arc<Redo>, change: impl Fn(&mut Files)) -> Result<()> {
         loop {
             let (mine, mut files) = (self.mine().ok_or(Error::LockLost)?, self.files());
@@ -52,7 +52,7 @@ impl LockEntry {
             );
             change(&mut files);
             files.journals += 1;
-            files.redo = Some(redo.position);
+            files.redo = Some(redo.mark);
             if self.swap_with(Some(mine), files, self.control.claim)? {
                 let until = clock::now() + KEEP;
                 self.surplus = Some(Surplus { level: Level::Shared, until });
@@ -62,13 +62,18 @@ impl LockEntry {
         }
     }
 
+    /// Puts the last commit in place and says so, as a journal would overwrite its slots.
+    pub fn free_journal(&mut self) -> Result<()> {
+        if self.files().redo.is_some() { self.renew() } else { Ok(()) }
+    }
+
     /// This connection's last commit, if some of its blocks are not in place.
     pub fn unplaced(&self) -> Option<&Arc<Redo>> {
         self.redo_of(self.files())
     }
 
     fn redo_of(&self, files: Files) -> Option<&Arc<Redo>> {
-        self.redo.as_ref().filter(|it| files.redo == Some(it.position))
+        self.redo.as_ref().filter(|it| files.redo == Some(it.mark))
     }
 
     /// From a moment at which this connection held its lock, and the files had no uncommitted change.
@@ -97,18 +102,23 @@ impl LockEntry {
     }
 
     /// Writes every block again, which also fences an ousted writer's late ones.
-    pub(super) fn place(&mut self, position: u64) -> Result<()> {
+    pub(super) fn place(&mut self, mark: Mark) -> Result<()> {
         let (volume, mut versions) = (self.volume.clone(), Versions::default());
         let redo = match self.unplaced() {
             Some(redo) => Arc::clone(redo),
-            None => Arc::new(Redo::read(&volume, self.files().ring, position)?),
+            None => {
+                let read = Redo::read(&volume, self.files().ring, mark);
+                // Otherwise blocks that a successor has overwritten would pass for missing.
+                self.confirm_exclusive()?;
+                Arc::new(read?)
+            }
         };
         let writes = Vec::from_iter(redo.writes_before(None));
         for &(block, ..) in &writes {
             volume.cached(block).inspect(|page| versions.learn(block, page.version()));
         }
         versions.write(&volume, writes, || self.confirm_exclusive())?;
-        self.placed = Some(position);
+        self.placed = Some(mark.position);
         Ok(())
     }
 
