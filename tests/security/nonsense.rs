@@ -73,6 +73,7 @@ fn samples(map: &ClusterMap, volume: &str) -> Vec<Vec<u8>> {
             proof: Some(Proof { version, signature: vec![0x30; 80] }),
         },
         ToServer::Attend(Attend {
+            shares: Default::default(),
             volume,
             asked: Time(1),
             uncleared: vec![shard],

@@ -49,6 +49,9 @@ pub(super) struct Attaching {
     leased_until: Time,
     asked: Time,
     turn: usize,
+    /// See [`Attend::shares`].
+    shares: bool,
+    has_met_sharer: bool,
 }
 
 impl Attaching {
@@ -66,7 +69,20 @@ impl<F: Frames + ?Sized> Node<F> {
     /// `takes_over` needs no more than that, so any answer will do.
     pub fn look_at(&mut self, io: &mut Io<'_, F>, volume: VolumeId, takes_over: bool) {
         let revision = if takes_over { Attended::UNSURE } else { self.volumes.revision };
-        self.await_every_shard(io, volume, AttachmentState::Looking, revision);
+        self.await_every_shard(volume, AttachmentState::Looking, revision);
+        self.tend_attachment(io);
+    }
+
+    /// Tells every primary from now on that it serves `volume` without an attachment. It is
+    /// `Looking` until each has answered.
+    pub fn share(&mut self, io: &mut Io<'_, F>, volume: VolumeId) {
+        self.await_every_shard(volume, AttachmentState::Looking, Attended::UNSURE).shares = true;
+        self.tend_attachment(io);
+    }
+
+    /// Whether its look has shown that another node shares the volume.
+    pub fn has_met_sharer(&self) -> bool {
+        self.attaching.as_ref().is_some_and(|it| it.has_met_sharer)
     }
 
     /// The coordinators have named this node at `generation`. `map` was read after that, so each
@@ -78,7 +94,8 @@ impl<F: Frames + ?Sized> Node<F> {
         generation: u64,
         map: ClusterMap,
     ) {
-        self.await_every_shard(io, volume, AttachmentState::Clearing, generation);
+        self.await_every_shard(volume, AttachmentState::Clearing, generation);
+        self.tend_attachment(io);
         self.on_map(io, map.into());
     }
 
@@ -143,6 +160,7 @@ impl<F: Frames + ?Sized> Node<F> {
             return;
         };
         if it.state == AttachmentState::Looking {
+            it.has_met_sharer |= answer.is_shared.0;
             it.awaited.retain(|shard| shards[shard.0 as usize].primary() != Some(server));
             if answer.is_alive {
                 it.state = AttachmentState::Occupied;
@@ -178,17 +196,24 @@ impl<F: Frames + ?Sized> Node<F> {
 
     fn await_every_shard(
         &mut self,
-        io: &mut Io<'_, F>,
         volume: VolumeId,
         state: AttachmentState,
         revision: u64,
-    ) {
+    ) -> &mut Attaching {
         let shards = self.shards.iter().map(|shard| shard.entry.shard);
         let awaited = shards.filter(|&shard| self.has_shard(shard)).collect();
         let (leased_until, asked) = (Time::ZERO, Time::ZERO);
-        self.attaching =
-            Some(Attaching { volume, state, revision, awaited, leased_until, asked, turn: 0 });
-        self.tend_attachment(io);
+        self.attaching.insert(Attaching {
+            volume,
+            state,
+            revision,
+            awaited,
+            leased_until,
+            asked,
+            turn: 0,
+            shares: false,
+            has_met_sharer: false,
+        })
     }
 
     fn attend(&mut self, io: &mut Io<'_, F>, server: ServerLane) {
@@ -201,7 +226,13 @@ impl<F: Frames + ?Sized> Node<F> {
             let uncleared = if it.is_in_map() { led.collect() } else { Vec::new() };
             let takes_offers = if self.is_attached() { self.led_by(server) } else { Vec::new() };
             let takes_offers = Since(Some(takes_offers));
-            let attend = Attend { volume: it.volume, asked: io.now, uncleared, takes_offers };
+            let attend = Attend {
+                volume: it.volume,
+                asked: io.now,
+                uncleared,
+                takes_offers,
+                shares: Since(it.shares),
+            };
             io.net.send(server, &ToServer::Attend(attend));
             self.link(server).asked(io.now);
         }

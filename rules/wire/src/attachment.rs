@@ -26,6 +26,8 @@ pub struct Attend {
     /// The shards of which it would clear offered blocks: none until the attachment has started.
     /// An older node does not say, and takes them wherever it has a session.
     pub takes_offers: Since<6, Option<Vec<ShardId>>>,
+    /// It wants no attachment, and only says that it serves the volume beside others that do.
+    pub shares: Since<8, bool>,
 }
 
 /// Answers [`Attend`].
@@ -43,6 +45,8 @@ pub struct Attended {
     pub is_renewed: bool,
     /// The shards in which no other node holds, reads or writes a block of the volume, or ever will.
     pub cleared: Vec<(ShardId, Term)>,
+    /// Whether some node has lately said that it [shares](Attend::shares) the volume.
+    pub is_shared: Since<8, bool>,
 }
 
 impl Attended {

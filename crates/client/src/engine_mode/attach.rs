@@ -217,7 +217,11 @@ impl From<&Volume> for VolumeRef {
 }
 
 /// The attachment to replace. It fails if that one's node runs, unless `access` takes over.
-fn look(volume: &Volume, access: Access, patience: Duration) -> Result<Option<Attachment>> {
+pub(super) fn look(
+    volume: &Volume,
+    access: Access,
+    patience: Duration,
+) -> Result<Option<Attachment>> {
     volume.refuse_snapshot()?;
     // No server would answer it.
     if volume.client().is_read_only() {
@@ -244,7 +248,7 @@ fn granted(answer: std::result::Result<map::Volume, ControlError>) -> Result<Opt
     }
 }
 
-fn wait_for(
+pub(super) fn wait_for(
     volume: &Volume,
     patience: Duration,
     reached: impl Fn(AttachmentState) -> bool,

@@ -7,6 +7,7 @@ mod callback;
 mod queue;
 mod reopening;
 mod shared_queue;
+mod sharers;
 mod types;
 
 use std::fmt;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::attachment::{Attend, Attended};
 use onecopy_wire::session::ToNode;
+use onecopy_wire::version::Since;
 
 use crate::Shards;
 use crate::lane::host::Cx;
@@ -17,7 +18,10 @@ pub(super) const GONE: Duration = Duration::from_secs(3);
 
 impl Shards {
     pub(crate) fn on_attend(&mut self, cx: &mut Cx<'_>, sender: Sender, attend: Attend) {
-        let Attend { volume, asked, uncleared, takes_offers } = attend;
+        let Attend { volume, asked, uncleared, takes_offers, shares } = attend;
+        if shares.0 {
+            cx.host.nodes.note_sharer(cx.now, sender.conn, volume);
+        }
         let attachment = cx.host.volumes.attachment(volume);
         let heard = attachment.and_then(|it| cx.host.nodes.last_heard(it.node));
         let is_alive = heard.is_some_and(|at| cx.now - at < GONE);
@@ -34,6 +38,12 @@ impl Shards {
             is_alive,
             is_renewed: false,
             cleared: Vec::new(),
+            // Only one that has yet to attach asks that, and it takes a look at each connection.
+            is_shared: Since(
+                !shares.0
+                    && attachment.is_none_or(|it| it.node != sender.node)
+                    && cx.host.nodes.has_sharer(cx.now, volume),
+            ),
         };
         if attachment.is_some_and(|it| it.node == sender.node) {
             if !uncleared.is_empty() {

@@ -102,6 +102,8 @@ struct Connection {
     unproved: FxHashMap<ShardId, Version>,
     /// When it last asked for something, and of which volume.
     asked: Option<(Time, VolumeId)>,
+    /// When it last said that it shares a volume, and which.
+    shared: Option<(Time, VolumeId)>,
     /// It lets its leases lapse until it needs them, and its sessions are kept.
     is_resting: bool,
     /// Its credential lets it only read.
@@ -293,6 +295,7 @@ impl Nodes {
                 claimed: FxHashSet::default(),
                 unproved: FxHashMap::default(),
                 asked: None,
+                shared: None,
                 relay: None,
                 is_resting: false,
                 is_reader: false,
@@ -352,6 +355,17 @@ impl Nodes {
         if let Some(it) = self.connections.get_mut(&conn) {
             it.relay = Some(relay);
         }
+    }
+
+    pub(super) fn note_sharer(&mut self, now: Time, conn: ConnId, volume: VolumeId) {
+        if let Some(it) = self.connections.get_mut(&conn) {
+            it.shared = Some((now, volume));
+        }
+    }
+
+    pub(super) fn has_sharer(&self, now: Time, volume: VolumeId) -> bool {
+        let mut said = self.connections.values().filter_map(|it| it.shared);
+        said.any(|(at, shared)| shared == volume && now - at < GONE)
     }
 
     pub(super) fn is_relayed(&self, conn: ConnId) -> bool {
