@@ -49,7 +49,7 @@ fn servers_that_keep_what_they_grant_are_caught() {
 fn a_frozen_database_node_is_named_and_a_dead_one_is_forgotten() {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create db --size 1MiB").ok();
-    let mut gateway = Gateway::start(&cluster, "db");
+    let mut gateway = Gateway::start(&cluster, "db --shared");
     gateway.connect().write(0, &common::pattern(0, 0));
     assert_eq!(cluster.onecopy("audit").json()["database_nodes"], 1);
 

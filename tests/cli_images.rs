@@ -89,7 +89,7 @@ fn a_long_trim_visits_only_the_data_and_space_goes_back_to_the_file_system() {
     });
     let full = used();
 
-    let gateway = Gateway::start(&cluster, "trimmed");
+    let gateway = Gateway::start(&cluster, "trimmed --shared");
     assert_eq!(gateway.connect().call(TRIM, BLOCK_SIZE as u64 + 100, 3 << 30, &[]), 0);
     let servers = onecopy_inspect::status(cluster.file()).servers;
     assert!(servers.iter().map(|it| it.counters.reads()).sum::<u64>() < 11_000);

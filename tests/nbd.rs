@@ -34,7 +34,7 @@ const ALLOCATION: &[u8] = b"\0\0\0\0\0\0\0\x01\0\0\0\x0fbase:allocation";
 fn start() -> (TestCluster, Gateway) {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create disk --size 64MiB --compression").ok();
-    let gateway = Gateway::start(&cluster, "disk");
+    let gateway = Gateway::start(&cluster, "disk --shared");
     (cluster, gateway)
 }
 
@@ -72,7 +72,7 @@ fn the_handshake_offers_the_volume_and_survives_bad_options() {
 #[test]
 fn random_requests_through_two_gateways_act_as_on_one_array() {
     let (mut cluster, first) = start();
-    let second = Gateway::start(&cluster, "disk");
+    let second = Gateway::start(&cluster, "disk --shared");
     let mut clients = [first.connect(), first.connect(), second.connect()];
     let (mut rng, mut model) = (StdRng::seed_from_u64(1), vec![0u8; 8 * MIB]);
     for round in 0..400 {
@@ -123,7 +123,7 @@ fn pipelined_writes_to_parts_of_one_block_never_undo_each_other() {
     const BYTES: usize = 2000;
     const ACROSS_TWO_BLOCKS: usize = 8192 - BYTES / 2;
     let (cluster, first) = start();
-    let gateways = [first, Gateway::start(&cluster, "disk")];
+    let gateways = [first, Gateway::start(&cluster, "disk --shared")];
     let value = |index: usize| (index % 255 + 1) as u8;
     thread::scope(|scope| {
         for writer in 0..WRITERS {
@@ -300,7 +300,7 @@ fn map_takes_no_path_for_a_volume_and_a_volume_may_be_called_map() {
 #[test]
 fn block_status_calls_nothing_a_hole_that_another_gateway_has_written() {
     let (cluster, gateway) = start();
-    let other = Gateway::start(&cluster, "disk");
+    let other = Gateway::start(&cluster, "disk --shared");
     let mut client = gateway.greet();
     assert_eq!(client.option(8, &[]), [(1, vec![])]);
     assert_eq!(client.option(10, ALLOCATION)[0].0, 4);
@@ -345,7 +345,27 @@ fn an_exclusive_gateway_keeps_a_second_out_and_is_fenced_once_it_has_frozen() {
         (EIO, EIO)
     );
     assert!(second.end(Signal::TERM));
-    assert_eq!(Gateway::start(&cluster, "disk").connect().read(0, 4), b"new\x01");
+    assert_eq!(Gateway::start(&cluster, "disk --shared").connect().read(0, 4), b"new\x01");
+}
+
+#[test]
+fn a_second_gateway_that_may_write_is_refused_unless_each_is_shared() {
+    let (cluster, mut first) = start();
+    let dir = tempfile::tempdir().unwrap();
+    let second =
+        |flags| cluster.onecopy(&format!("nbd disk{flags} --socket")).arg(dir.path().join("2"));
+    first.connect().write(0, b"one");
+    second("").fails("serves volume \"disk\" with --shared");
+    second(" --exclusive").fails("serves volume \"disk\" with --shared");
+    second(" --exclusive --shared").fails("cannot be used with");
+    assert_eq!(first.connect().read(0, 3), b"one");
+    assert!(first.end(Signal::TERM));
+
+    let first = Gateway::start(&cluster, "disk");
+    for flags in ["", " --exclusive", " --shared"] {
+        second(flags).fails("only if each has --shared");
+    }
+    assert_eq!(first.connect().read(0, 3), b"one");
 }
 
 fn start_exclusive() -> (TestCluster, Gateway) {
@@ -517,7 +537,7 @@ fn a_volume_comes_back_to_a_host_whose_client_had_left() {
 #[test]
 fn an_outage_is_a_wait_unless_the_gateway_has_a_timeout() {
     let (mut cluster, patient) = start();
-    let hasty = Gateway::start(&cluster, "disk --timeout 1s");
+    let hasty = Gateway::start(&cluster, "disk --shared --timeout 1s");
     let mut waiting = patient.connect();
     [0, 1].into_iter().for_each(|id| cluster.kill(server(id)));
     waiting.send(WRITE, 0, 0, 4, b"kept");

@@ -19,7 +19,7 @@ const MIB: usize = 1 << 20;
 fn start() -> (TestCluster, [Gateway; 2]) {
     let cluster = TestCluster::start(3);
     cluster.onecopy("volume create disk --size 48MiB").ok();
-    let gateways = [(); 2].map(|()| Gateway::start(&cluster, "disk"));
+    let gateways = [(); 2].map(|()| Gateway::start(&cluster, "disk --shared"));
     (cluster, gateways)
 }
 

@@ -6,6 +6,7 @@ import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import BinaryIO
 
 from cluster import Broken
@@ -24,9 +25,9 @@ def content(number: int, generation: int) -> list[bytes]:
 class Connection:
     """To a new gateway. Each range has one request in flight at most, so its number serves as the handle."""
 
-    def __init__(self, stage: Stage) -> None:
-        (path := stage.home / "nbd.sock").unlink(missing_ok=True)
-        stage.cluster.spawn(GATEWAY, stage.cluster.binary, "nbd", "disk", "--socket", path)
+    def __init__(self, stage: Stage, path: Path) -> None:
+        path.unlink(missing_ok=True)
+        stage.cluster.spawn(GATEWAY, stage.cluster.binary, "nbd", "disk", "--shared", "--socket", path)
         self.socket = socket.socket(socket.AF_UNIX)
         stage.cluster.until("served over NBD", lambda _: not self.socket.connect_ex(str(path)), promise="N1")
         self.socket.settimeout(60)
@@ -74,7 +75,9 @@ def long_nbd_requests(stage: Stage) -> None:
     """Another episode plays meanwhile. Then the gateway is killed, and the next one must read what is final."""
     cluster, sent, over = stage.cluster, [0] * RANGES, threading.Event()
     stage.insist("volume", "create", "disk", "--size", RANGES * BLOCKS * BLOCK, done="exists")
-    link = Connection(stage)
+    # A killed gateway's note keeps a later volume of this name off its socket.
+    path = stage.home / f"{int(time.monotonic())}.sock"
+    link = Connection(stage, path)
     with ThreadPoolExecutor(1) as pool:
         task = pool.submit(write_and_read_back, stage, link, sent, over.is_set)
         try:
@@ -86,7 +89,7 @@ def long_nbd_requests(stage: Stage) -> None:
     cluster.stop(GATEWAY)
     unanswered = [number for number, command in link.commands.items() if command == WRITE]
     stage.counts["long writes of killed gateways"] += len(unanswered)
-    link = Connection(stage)
+    link = Connection(stage, path)
     first = [link.read(number) for number in range(RANGES)]
     for number, blocks in enumerate(first):
         old, new = content(number, sent[number] - (number in unanswered)), content(number, sent[number])

@@ -59,7 +59,11 @@ impl Gateway {
     }
 
     pub fn uri(&self) -> String {
-        format!("nbd+unix:///{}?socket={}", self.volume, self.socket.display())
+        format!(
+            "nbd+unix:///{}?socket={}",
+            self.volume.split(' ').next().unwrap(),
+            self.socket.display()
+        )
     }
 
     /// A client that is about to send options.

@@ -31,7 +31,7 @@ fn await_connections(gateway: &Gateway, count: usize) {
 #[test]
 fn a_large_write_of_a_client_that_hung_up_never_undoes_its_successors() {
     let cluster = start();
-    let gateways = [(); 2].map(|()| Gateway::start(&cluster, "data"));
+    let gateways = [(); 2].map(|()| Gateway::start(&cluster, "data --shared"));
     for round in 0..6 {
         let mut successor = gateways[round % 2].connect();
         let (last, bytes) = ((LARGE - BLOCK_SIZE) as u64, pattern(0, round as u32));
@@ -48,7 +48,7 @@ fn a_large_write_of_a_client_that_hung_up_never_undoes_its_successors() {
 #[test]
 fn a_gateway_that_wakes_sends_nothing_for_a_client_that_has_gone() {
     let cluster = start();
-    let [frozen, other] = [(); 2].map(|()| Gateway::start(&cluster, "data"));
+    let [frozen, other] = [(); 2].map(|()| Gateway::start(&cluster, "data --shared"));
     let mut client = frozen.connect();
     send_signal(&frozen.process.0, Signal::STOP);
     client.send(WRITE, 0, 0, BLOCK_SIZE, &pattern(0, 0));
@@ -66,11 +66,11 @@ fn a_gateway_that_wakes_sends_nothing_for_a_client_that_has_gone() {
 /// another gateway and an old connection to it, and says what the block must hold for good.
 fn with_a_write_on_its_way(act: impl FnOnce(&Gateway, &mut NbdClient) -> Vec<u8>) {
     let cluster = start();
-    let other = Gateway::start(&cluster, "data");
+    let other = Gateway::start(&cluster, "data --shared");
     let mut old = other.connect();
     old.read(0, LARGE / 8);
     let detour = Detour::new(&cluster);
-    let gateway = Gateway::start_with(&detour.file, "data");
+    let gateway = Gateway::start_with(&detour.file, "data --shared");
     let mut client = gateway.connect();
     assert_eq!(client.call(TRIM, 0, LARGE / 8, &[]), 0);
     detour.hold();
@@ -110,7 +110,7 @@ fn a_new_connection_to_an_old_gateway_can_trust_what_it_reads() {
 #[test]
 fn a_client_that_has_only_stopped_sending_gets_its_writes() {
     let cluster = start();
-    let gateway = Gateway::start(&cluster, "data");
+    let gateway = Gateway::start(&cluster, "data --shared");
     let mut client = gateway.connect();
     client.send(WRITE, 0, 0, LARGE / 8, &vec![7; LARGE / 8]);
     client.0.shutdown(Shutdown::Write).unwrap();

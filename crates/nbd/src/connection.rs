@@ -223,7 +223,7 @@ impl Connection {
                 }
                 Ok(range) if !range.is_empty() => {
                     let is_in_long_run = self.runs.extend(header.command, &range);
-                    self.start(Order { header, range, payload, is_in_long_run }, gateway)?;
+                    self.start(Order { header, range, payload, is_in_long_run }, gateway);
                 }
                 nothing_to_do => {
                     self.outbound.push((header, nothing_to_do.map(|_| Body::Bytes(Vec::new()))))
@@ -234,16 +234,18 @@ impl Connection {
         Ok(progressed)
     }
 
-    fn start(&mut self, order: Order, gateway: &Gateway) -> io::Result<()> {
+    fn start(&mut self, order: Order, gateway: &Gateway) {
         // With one request at a time, nothing would overlap.
-        if !Workers::want(&order.header, gateway) || self.outbound.has_one_request() {
-            self.jobs.add(order);
-            return Ok(());
+        if !gateway.workforce.wants(&order.header) || self.outbound.has_one_request() {
+            return self.jobs.add(order);
         }
-        let start = || Workers::start(gateway, tie(&self.place, &self.stream));
-        let workers = self.workers.take().map_or_else(start, Ok)?;
-        self.workers.insert(workers).add(order);
-        Ok(())
+        // Workers only add speed, so without files or threads for them it goes on alone.
+        let start = || Workers::start(gateway, tie(&self.place, &self.stream)).ok();
+        self.workers = self.workers.take().or_else(start);
+        match &mut self.workers {
+            Some(workers) => workers.add(order),
+            None => self.jobs.add(order),
+        }
     }
 
     fn advance(&mut self) -> io::Result<bool> {

@@ -42,13 +42,15 @@ use std::time::Duration;
 
 use onecopy_client::{Client, Recording, Volume};
 use onecopy_cluster::{ClusterFile, Control, ControlError, parse_size, parse_time};
+use onecopy_net::socket::raise_open_files_limit;
 use signal_hook::consts::{SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
 use self::line::Line;
 use self::listings::Listings;
+use self::note::History;
 use self::tenancy::Tenancy;
-use self::workers::Workers;
+use self::workers::Workforce;
 
 /// The most connections at once. Further ones are closed at once.
 const MAX_CONNECTIONS: usize = 64;
@@ -68,11 +70,16 @@ pub struct Options {
     /// The size of this node's buffer cache
     #[arg(long, value_name = "SIZE", default_value = DEFAULT_CACHE, value_parser = parse_size)]
     pub cache: u64,
-    /// Attach the volume, so that no other gateway or node can use it meanwhile
-    // Keeps a second host off a disk. Off, as gateways may share a volume. Give it for a file system
-    // or a disk image. See journal/nbd-for-disks.md.
+    /// Attach the volume, so that no other gateway or node can use it meanwhile. A gateway that may
+    /// write does so by default
     #[arg(long)]
     pub exclusive: bool,
+    /// Serve the volume beside other nodes, and other gateways with this flag. Never mount a file
+    /// system through it
+    // Lets several hosts use one volume with direct I/O. Off, as two hosts that cache a disk destroy
+    // it. See journal/handles-and-histories.md.
+    #[arg(long, conflicts_with = "exclusive")]
+    pub shared: bool,
     /// Fail a request that has waited this long for storage [default: wait for ever]
     // Lets a client fail instead of hang. Off, as a file system cannot retry, and takes an error
     // for damage. Give it for a copy or a script. See journal/nbd-for-disks.md.
@@ -108,6 +115,23 @@ pub enum Error {
          run `onecopy volume forget-clients {volume}`"
     )]
     OutdatedClient { client: String, volume: String },
+    #[error(
+        "volume {volume:?} has gone back or been replaced since this socket's last gateway, whose \
+         clients would destroy it from their old caches; reboot this host, or end those clients \
+         without letting them write and remove {notes}"
+    )]
+    GoneBack { volume: String, notes: String },
+    #[error(
+        "volume {0:?} is attached to another gateway or an engine, or is closed; stop that one, and \
+         see `onecopy status`. Several gateways serve a volume only if each has --shared"
+    )]
+    Attached(String),
+    #[error("a gateway serves volume {0:?} with --shared; stop it, or give this one --shared too")]
+    Shared(String),
+    #[error("{0}. End this gateway's clients without letting them write, and then start it again")]
+    HistoryEnded(onecopy_client::Error),
+    #[error("cannot raise the limit on open files: {0}")]
+    OpenFiles(io::Error),
     #[error("cannot use {path}, which keeps an outdated host off the volume: {cause}")]
     Note { path: PathBuf, cause: io::Error },
     #[error(transparent)]
@@ -136,10 +160,10 @@ struct Gateway {
     patience: Duration,
     /// How long a connection polls after any work.
     spin: Duration,
-    /// How many threads carry out one connection's long requests.
-    workers: usize,
-    /// It has these two only if it is exclusive.
+    workforce: Workforce,
+    /// A snapshot's has none, as that never changes.
     tenancy: Option<Tenancy>,
+    /// Only if it is exclusive.
     line: Option<Arc<Line>>,
     is_stopping: AtomicBool,
 }
@@ -150,6 +174,7 @@ struct Node {
     /// With the servers that the map has.
     file: ClusterFile,
     settings: onecopy_client::Options,
+    history: History,
 }
 
 impl Node {
@@ -161,29 +186,39 @@ impl Node {
     ) -> Result<Self, Error> {
         let label = format!("nbd {name}, pid {}", std::process::id());
         let timeout = timeout.unwrap_or(Duration::MAX);
-        let settings = onecopy_client::Options { cache, label, timeout, ..Default::default() };
+        // A file system's caches would be of blocks that a loss has undone.
+        let ends_at_loss = true;
+        let settings =
+            onecopy_client::Options { cache, label, timeout, ends_at_loss, ..Default::default() };
         let volume = Client::connect(file, settings.clone())?.volume(name)?;
         // The listings follow a server only from an address that they know the map to have had.
         let mut file = file.clone();
-        file.learn_servers(&Control::new(&file).map()?.servers);
-        Ok(Self { volume, file, settings })
+        let map = Control::new(&file).map()?;
+        file.learn_servers(&map.servers);
+        Ok(Self { history: History::of(&map, volume.id()), volume, file, settings })
     }
 
-    /// It attaches the volume if it is given the place for its [note](note::Note).
-    fn into_gateway(self, note_beside: Option<&Path>) -> Result<Arc<Gateway>, Error> {
-        let Self { volume, file, settings } = self;
+    /// Its [note](note::Note) lies beside `socket`.
+    fn into_gateway(self, socket: &Path, is_exclusive: bool) -> Result<Arc<Gateway>, Error> {
+        let open_files = raise_open_files_limit().map_err(Error::OpenFiles)?;
+        let begin = || Tenancy::begin(&self, socket, is_exclusive);
+        let tenancy = (is_exclusive || !self.volume.is_snapshot()).then(begin).transpose();
+        let tenancy = tenancy.map_err(|error| match error {
+            Error::Client(onecopy_client::Error::Attached(name)) => Error::Attached(name),
+            other => other,
+        })?;
+        let Self { volume, file, settings, .. } = self;
         let listings = Listings::start(file.clone(), volume.clone()).map_err(Error::Thread)?;
-        let line = note_beside.map(|_| Line::new()).transpose().map_err(Error::HangUps)?;
-        let attach = |path| Tenancy::begin((&file, &volume), path, settings.connect_timeout);
+        let line = is_exclusive.then(Line::new).transpose().map_err(Error::HangUps)?;
         Ok(Arc::new(Gateway {
             listings,
-            tenancy: note_beside.map(attach).transpose()?,
+            tenancy,
             volume,
             cache_bytes: settings.cache,
             timeout: Some(settings.timeout).filter(|&it| it != Duration::MAX),
             patience: settings.connect_timeout,
             spin: file.poll,
-            workers: Workers::count(),
+            workforce: Workforce::new(open_files),
             line,
             is_stopping: AtomicBool::new(false),
         }))
@@ -191,6 +226,17 @@ impl Node {
 }
 
 impl Gateway {
+    /// Calls `tell` once the volume has gone back. The node fails every request from then on by itself.
+    fn watch_history(&self, tell: impl FnOnce() + Send + 'static) {
+        let volume = self.volume.clone();
+        thread::spawn(move || {
+            while volume.check_history().is_ok() {
+                thread::sleep(REST);
+            }
+            tell();
+        });
+    }
+
     /// Finishes the writes of clients that have gone, and then answers nothing more.
     fn stop(&self) {
         if let Some(line) = &self.line {
@@ -201,7 +247,7 @@ impl Gateway {
     }
 }
 
-/// Serves until SIGINT or SIGTERM. `on_ready` is called once clients can connect.
+/// Serves until SIGINT or SIGTERM, or until the volume goes back. `on_ready` is called once clients can connect.
 pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Result<(), Error> {
     let mut node = Node::connect(file, &options.volume, options.cache, options.timeout)?;
     let mut signals = Signals::new([SIGINT, SIGTERM]).map_err(Error::Signals)?;
@@ -209,7 +255,10 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     let start = |path| File::create_new(path).and_then(Recording::new).map_err(Error::Record);
     let recording = options.record.as_ref().map(start).transpose()?;
     node.volume = recording.as_ref().map(|it| node.volume.recorded(it)).unwrap_or(node.volume);
-    let gateway = node.into_gateway(options.exclusive.then_some(&options.socket))?;
+    let is_exclusive = options.exclusive || !options.shared && !node.volume.is_read_only();
+    let gateway = node.into_gateway(&options.socket, is_exclusive)?;
+    let waiting = signals.handle();
+    gateway.watch_history(move || waiting.close());
     let shared = Arc::clone(&gateway);
     thread::spawn(move || accept(&listener, &shared));
     on_ready();
@@ -219,7 +268,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     // Until now it kept the next gateway from the note.
     drop(socket_file);
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)?;
-    released
+    gateway.volume.check_history().map_err(Error::HistoryEnded).and(released)
 }
 
 fn accept(listener: &UnixListener, gateway: &Arc<Gateway>) {

@@ -4,6 +4,7 @@
 
 use std::num::NonZero;
 use std::os::fd::{AsFd, BorrowedFd};
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
 use std::{io, thread};
@@ -12,17 +13,21 @@ use onecopy_os::{clock, spin};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::retry_on_intr;
 
-use crate::Gateway;
 use crate::job::Order;
 use crate::jobs::Jobs;
 use crate::message::{Command, Header};
 use crate::outbound::Reply;
 use crate::post::{self, Letterbox, Post};
+use crate::{Gateway, MAX_CONNECTIONS};
 
 /// A shorter request costs little more than handing it over.
 const LONG: u32 = 128 << 10;
 /// They keep the connection's own thread busy.
 const MOST: usize = 4;
+/// The open files that one connection's workers take at most.
+const TEAM_FILES: u64 = 24;
+/// They leave so many to the connections themselves, and to the node's links.
+const OTHER_FILES: u64 = 12 * MAX_CONNECTIONS as u64;
 
 enum Letter {
     Order(Order),
@@ -30,8 +35,33 @@ enum Letter {
     Stop,
 }
 
+/// What all connections' workers may use.
+pub struct Workforce {
+    /// How many a connection gets on this machine.
+    threads: usize,
+    /// Each connection that has workers holds one count.
+    teams: Arc<()>,
+    most_teams: usize,
+}
+
+impl Workforce {
+    pub fn new(open_files: u64) -> Self {
+        let threads = (thread::available_parallelism().map_or(1, NonZero::get) / 2).min(MOST);
+        let most_teams = (open_files.saturating_sub(OTHER_FILES) / TEAM_FILES) as usize;
+        Self { threads, teams: Arc::default(), most_teams }
+    }
+
+    /// Whether such a request is worth another thread.
+    pub fn wants(&self, header: &Header) -> bool {
+        matches!(header.command, Command::Read | Command::Write)
+            && header.length >= LONG
+            && self.threads > 0
+    }
+}
+
 /// One connection's threads. None of them starts anything once this has been dropped.
 pub struct Workers {
+    _team: Arc<()>,
     threads: Vec<(Post<Letter>, JoinHandle<()>)>,
     next: usize,
     replies: Letterbox<io::Result<Reply>>,
@@ -41,23 +71,16 @@ pub struct Workers {
 }
 
 impl Workers {
-    /// How many a connection gets on this machine.
-    pub fn count() -> usize {
-        (thread::available_parallelism().map_or(1, NonZero::get) / 2).min(MOST)
-    }
-
-    /// Whether such a request is worth another thread.
-    pub fn want(header: &Header, gateway: &Gateway) -> bool {
-        matches!(header.command, Command::Read | Command::Write)
-            && header.length >= LONG
-            && gateway.workers > 0
-    }
-
     /// Their writes are tied to `socket`, as the connection's own are.
     pub fn start(gateway: &Gateway, socket: BorrowedFd<'_>) -> io::Result<Self> {
+        let (workforce, _team) = (&gateway.workforce, Arc::clone(&gateway.workforce.teams));
+        if Arc::strong_count(&workforce.teams) - 1 > workforce.most_teams {
+            return Err(io::ErrorKind::QuotaExceeded.into());
+        }
         let (reply_post, replies) = post::channel()?;
-        let mut workers = Self { threads: Vec::new(), next: 0, replies, owed: 0, owed_writes: 0 };
-        for _ in 0..gateway.workers {
+        let mut workers =
+            Self { _team, threads: Vec::new(), next: 0, replies, owed: 0, owed_writes: 0 };
+        for _ in 0..workforce.threads {
             let ((post, letters), replies, spin) =
                 (post::channel()?, reply_post.clone(), gateway.spin);
             let jobs = Jobs::new(gateway, socket)?;

@@ -10,7 +10,7 @@ from ops import *
 cluster_on_hosts()
 data = image(512, 1)
 oc("volume", "import", "db", "-", data=data, check=True)
-gateway = spawn("nbd", BIN, "nbd", "db", "--socket", "nbd.sock", "--cache", "8MiB")
+gateway = spawn("nbd", BIN, "nbd", "db", "--shared", "--socket", "nbd.sock", "--cache", "8MiB")
 until(lambda: os.path.exists("nbd.sock"), 10)
 if sys.argv[-1] != "control":
     oc("volume", "delete", "db", "--yes", check=True)

@@ -12,7 +12,7 @@ for name in ("disk", "app"):
     oc("volume", "create", name, "--size", "64MiB", check=True)
 clients = []
 for k in range(3):
-    gateway(f"gateway-{k}", "--cache", "8MiB")
+    gateway(f"gateway-{k}", "--shared", "--cache", "8MiB")
     for _ in range(44):
         clients.append(client(f"gateway-{k}"))
         if CONTROL:

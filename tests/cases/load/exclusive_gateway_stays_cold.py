@@ -11,7 +11,7 @@ from nbd_rig import *
 
 _, servers = cluster()
 oc("volume", "create", "disk", "--size", "8MiB", check=True)
-gateway("a", "--cache", "1MiB", *["--exclusive"] * (not CONTROL))
+gateway("a", "--cache", "1MiB", "--shared" if CONTROL else "--exclusive")
 handle = client("a")
 for block in random.sample(range(1024), 1024):
     handle.pwrite(os.urandom(8192), block * 8192)

@@ -45,6 +45,17 @@ impl Device {
         backend_of(self.index).as_ref() == Some(&self.backend)
     }
 
+    /// In bytes.
+    pub fn size(&self) -> io::Result<u64> {
+        let sectors = fs::read_to_string(format!("/sys/block/nbd{}/size", self.index))?;
+        Ok(sectors.trim().parse::<u64>().map_err(io::Error::other)? * 512)
+    }
+
+    pub fn has_requests(&self) -> io::Result<bool> {
+        let counts = fs::read_to_string(format!("/sys/block/nbd{}/inflight", self.index))?;
+        Ok(counts.split_whitespace().any(|it| it != "0"))
+    }
+
     /// Keeps a trim short enough to be answered before the kernel sends it again.
     pub fn limit_trims(&self) -> io::Result<()> {
         fs::write(format!("/sys/block/nbd{}/queue/discard_max_bytes", self.index), "67108864")

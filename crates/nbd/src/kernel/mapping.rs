@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use super::device::Device;
-use super::netlink::Driver;
+use super::netlink::{Driver, RESEND_SECONDS};
 use super::pair::Pair;
 use crate::{Gateway, REST, connection};
 
@@ -15,11 +15,15 @@ use crate::{Gateway, REST, connection};
 const CONNECTIONS: usize = 4;
 /// How long the kernel may take to begin reading a connection.
 const READER_PATIENCE: Duration = Duration::from_secs(3);
+/// How long storage may take to show that it answers. Lost connections wait meanwhile.
+const STORAGE_PATIENCE: Duration = Duration::from_secs(5);
 /// How many new devices are tried. The threads that came too late for one are there for the next.
 const TRIES: usize = 5;
 
 pub enum Event {
     Signal,
+    /// The volume has gone back, so the kernel's caches are of no use to any gateway.
+    GoneBack,
     /// A connection has ended, and whether the kernel said that the device ends too.
     Ended(bool),
 }
@@ -42,21 +46,49 @@ impl Mapping {
         made.unwrap_or_else(|| Err(io::Error::other("the driver does not read its connections")))
     }
 
-    /// Says whether the device has ended.
-    pub fn serve(&self, device: &Device, events: &Receiver<Event>) -> io::Result<bool> {
-        loop {
-            match events.recv().expect("it has a sender itself") {
-                Event::Signal => return device.end_if_idle(&self.driver),
-                // A reconnection may have crossed it.
-                Event::Ended(true) if device.exists() => {
-                    return device.cut_off(&self.driver).map(|()| true);
+    /// Says whether the device has ended. `on_ready` is called once it has the volume's size.
+    pub fn serve(
+        &self,
+        device: &Device,
+        events: &Receiver<Event>,
+        on_ready: impl FnOnce(),
+    ) -> io::Result<bool> {
+        let began = Instant::now();
+        while device.size()? != self.size {
+            if let Ok(event) = events.recv_timeout(REST) {
+                if let Some(has_ended) = self.handle(device, event)? {
+                    return Ok(has_ended);
                 }
-                Event::Ended(_) => {
-                    thread::sleep(REST);
-                    match self.reconnect(device) {
-                        _ if !device.exists() => return Ok(true),
-                        outcome => outcome?,
-                    }
+            } else if self.requests_end_promptly(device, began)? {
+                self.driver.resize(device.key(), self.size)?;
+                break;
+            }
+        }
+        on_ready();
+        let mut endings = events.iter().filter_map(|it| self.handle(device, it).transpose());
+        endings.next().expect("it has a sender itself")
+    }
+
+    /// A request that stalls during a resize ends connections, which cannot be replaced until it has
+    /// ended. So those that a dead gateway took must have been sent again, and every shard must answer.
+    fn requests_end_promptly(&self, device: &Device, began: Instant) -> io::Result<bool> {
+        let are_resent = began.elapsed().as_secs() > RESEND_SECONDS || !device.has_requests()?;
+        Ok(are_resent && self.gateway.volume.with_timeout(STORAGE_PATIENCE).settle().is_ok())
+    }
+
+    /// If the gateway is to stop, says whether the device has ended.
+    fn handle(&self, device: &Device, event: Event) -> io::Result<Option<bool>> {
+        match event {
+            Event::Signal => device.end_if_idle(&self.driver).map(Some),
+            // After the kernel's own word too, as a reconnection may have crossed that.
+            Event::GoneBack | Event::Ended(true) if device.exists() => {
+                device.cut_off(&self.driver).map(|()| Some(true))
+            }
+            Event::GoneBack | Event::Ended(_) => {
+                thread::sleep(REST);
+                match self.reconnect(device) {
+                    _ if !device.exists() => Ok(Some(true)),
+                    outcome => outcome.map(|()| None),
                 }
             }
         }
@@ -89,7 +121,7 @@ impl Mapping {
     /// One at a time, so that no two wait for a reader together. One that finds no place ends at once.
     fn reconnect(&self, device: &Device) -> io::Result<()> {
         let pair = Pair::new()?;
-        self.driver.reconnect(device.key(), self.size, &pair)?;
+        self.driver.reconnect(device.key(), &pair)?;
         pair.is_read_by(Instant::now() + READER_PATIENCE)?;
         self.start_connection(pair)
     }

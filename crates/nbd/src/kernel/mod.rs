@@ -61,9 +61,9 @@ pub enum Error {
     )]
     InUse(PathBuf),
     #[error(
-        "another host may have had volume {volume:?} since {device} was last served, and this \
-         kernel's caches would destroy it; run `onecopy nbd unmap {volume} --force`, unmount and \
-         close the device, and then map it again"
+        "another host may have had volume {volume:?} since {device} was last served, or it has gone \
+         back, and this kernel's caches would destroy it; run `onecopy nbd unmap {volume} --force`, \
+         unmount and close the device, and then map it again"
     )]
     Outdated { volume: String, device: PathBuf },
 }
@@ -136,11 +136,12 @@ pub fn map(
     let mut signals = Signals::new([SIGINT, SIGTERM]).map_err(crate::Error::Signals)?;
     let gateway = attach(node, &site, left.as_ref().map(|it| (it, &*backend)))?;
     let mapping = Mapping { driver, gateway: Arc::clone(&gateway), size, sender: sender.clone() };
+    let teller = sender.clone();
+    gateway.watch_history(move || _ = teller.send(Event::GoneBack));
     thread::spawn(move || signals.forever().try_for_each(|_| sender.send(Event::Signal)));
     let has_ended = mapping.begin(left, &backend).and_then(|device| {
         site.link_to(&device)?;
-        on_ready(&device.path());
-        mapping.serve(&device, &events)
+        mapping.serve(&device, &events, || on_ready(&device.path()))
     });
     gateway.stop();
     if has_ended.as_ref().is_ok_and(|&it| it) || Device::find(name).is_ok_and(|it| it.is_none()) {
@@ -150,6 +151,7 @@ pub fn map(
             released => released?,
         }
     }
+    gateway.volume.check_history().map_err(crate::Error::HistoryEnded)?;
     Ok(has_ended.map(drop).map_err(Error::Device)?)
 }
 
@@ -161,19 +163,20 @@ fn attach(
 ) -> Result<Arc<Gateway>, crate::Error> {
     let (volume, place) = (node.volume.name().to_owned(), site.file("device"));
     // A snapshot never changes.
-    let place = (!node.volume.is_snapshot()).then_some(&*place);
-    let note = place.map(|it| Note::beside(&node.file, it)).transpose()?;
+    let is_exclusive = !node.volume.is_snapshot();
+    let note = is_exclusive.then(|| Note::beside(&node, &place)).transpose()?;
     let Some((device, backend)) = left else {
         note.map_or(Ok(()), |it| it.remove())?;
-        return node.into_gateway(place);
+        return node.into_gateway(&place, is_exclusive);
     };
     let outdated = Error::Outdated { volume, device: device.path() }.into();
-    let is_noted = note.map_or(Ok(true), |it| it.read().map(|it| it.is_some()))?;
+    let is_current = |it: Note| it.read().map(|it| it.is_some_and(|it| !it.has_gone_back));
+    let is_noted = note.map_or(Ok(true), is_current)?;
     // A forced unmap takes the link away.
     if !(is_noted && site.leads_to(device) && device.backend == backend) {
         return Err(outdated);
     }
-    node.into_gateway(place).map_err(|error| match error {
+    node.into_gateway(&place, is_exclusive).map_err(|error| match error {
         crate::Error::Outdated { .. } => outdated,
         other => other,
     })

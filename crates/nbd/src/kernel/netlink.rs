@@ -43,7 +43,7 @@ const DISCONNECT_ON_CLOSE: u64 = 1 << 1;
 const SECTOR_BYTES: u64 = 4096;
 /// After so many seconds without an answer, the kernel ends a request's connection and sends it
 /// again. Only this brings back a request that a dead gateway took.
-const RESEND_SECONDS: u64 = 15;
+pub const RESEND_SECONDS: u64 = 15;
 /// How long requests wait for a connection, which is as good as for ever.
 const RECONNECT_SECONDS: u64 = 365 * 24 * 3600;
 
@@ -83,8 +83,13 @@ impl Driver {
     }
 
     /// Puts `pair` in the place of a dead connection, if there is one.
-    pub fn reconnect(&self, device: (u32, &str), size: u64, pair: &Pair) -> io::Result<()> {
-        self.reconfigure(device, [attribute(SIZE_BYTES, size), sockets(slice::from_ref(pair))])
+    pub fn reconnect(&self, device: (u32, &str), pair: &Pair) -> io::Result<()> {
+        self.reconfigure(device, [sockets(slice::from_ref(pair))])
+    }
+
+    /// A newer kernel first waits for all of the device's requests, and takes no connection meanwhile.
+    pub fn resize(&self, device: (u32, &str), size: u64) -> io::Result<()> {
+        self.reconfigure(device, [attribute(SIZE_BYTES, size)])
     }
 
     /// Whether the device ends when the last process that has it open closes it.

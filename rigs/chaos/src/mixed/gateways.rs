@@ -29,7 +29,10 @@ impl Gateways {
         let cli = Cli { binary: binary.into(), file: self.network.view_of(Gateway(id)) };
         let log = File::options().create(true).append(true).open(cli.file.with_extension("log"))?;
         let mut command = cli.command(&format!("nbd {VOLUME} --cache 1MiB --socket"));
-        command.arg(self.socket(id)).stdout(log.try_clone()?).stderr(log);
+        // Up to 0.6.0 a gateway shares by default, and lacks the flag.
+        let help = cli.command("nbd --help").output()?.stdout;
+        let shared = String::from_utf8_lossy(&help).contains("--shared").then_some("--shared");
+        command.arg(self.socket(id)).args(shared).stdout(log.try_clone()?).stderr(log);
         self.running.insert(id, Process(spawn_tied(command)?));
         Ok(())
     }
