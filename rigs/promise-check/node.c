@@ -54,7 +54,7 @@ int onecopy_settle(void *), onecopy_engine_settle(void *);
 int onecopy_volume_with_timeout(void *, u64, void **), onecopy_engine_with_timeout(void *, u64, void **);
 int onecopy_queue_submit_within(void *, Request *, u64);
 
-enum { OK = 0, UNKNOWN_VOLUME = 2, CONFLICT = 4, UNAVAILABLE, OUTCOME_UNKNOWN, ATTACHED = 9, SUPERSEDED, QUEUE_FULL, EMPTY, ROLLED_BACK = 15, PENDING = 255 };
+enum { OK = 0, UNKNOWN_VOLUME = 2, CONFLICT = 4, UNAVAILABLE, OUTCOME_UNKNOWN, ATTACHED = 9, SUPERSEDED, QUEUE_FULL, EMPTY, PENDING = 255 };
 enum { EXCLUSIVE, TAKE_OVER, SHARED };
 enum { ENDED, LAPSED, LIVE };
 enum { KEEP, TO_RAM, UNCACHED };
@@ -189,9 +189,9 @@ static int finish(Record *r, int status, const Answer *answer, const void *bytes
   if (status == OK && answer) r->version = answer->version, r->source = answer->source;
   if (status == OK && bytes) r->value = decode(r, bytes);
   atomic_thread_fence(memory_order_seq_cst);
-  r->status = status, must_reopen |= status == ROLLED_BACK;
+  r->status = status, must_reopen |= status == SUPERSEDED;
   bool hurried = r->timeout < PATIENT && (status == UNAVAILABLE || status == OUTCOME_UNKNOWN);
-  if (status >= UNAVAILABLE && status != ATTACHED && status != SUPERSEDED && status != ROLLED_BACK && !hurried)
+  if (status >= UNAVAILABLE && status != ATTACHED && status != SUPERSEDED && !hurried)
     fprintf(stderr, "%.3f kind %d volume %d block %d: %d %s\n", r->end / 1e9, r->kind, r->volume, r->block, status, onecopy_last_error());
   if (status == OUTCOME_UNKNOWN && r->volume == MAIN) board->given_up[board->given_ups++ % RING] = r->block;
   return status;

@@ -67,7 +67,6 @@ STATUSES = [
     "empty",
     "closed",
     "failed",
-    "rolled back",
 ]
 OK, CONFLICT, UNAVAILABLE, OUTCOME_UNKNOWN, DISK_FULL, CORRUPT, REFUSED, PENDING = (
     0,

@@ -33,7 +33,7 @@ pub enum OnecopyStatus {
     Corrupt,
     /// Another engine has attached the volume.
     Attached,
-    /// Another engine has taken the volume over. Stop.
+    /// Another engine has taken the volume over, or it has been rolled back. Use nothing that was read.
     Superseded,
     /// The queue holds as many requests as its depth allows.
     QueueFull,
@@ -43,8 +43,6 @@ pub enum OnecopyStatus {
     Closed,
     /// Anything else. The message says what.
     Failed,
-    /// The volume has been rolled back since it was opened. Drop what was read, and open it again.
-    RolledBack,
 }
 
 pub struct Fault(OnecopyStatus, String);
@@ -69,8 +67,7 @@ impl From<Error> for Fault {
             Error::Conflict { .. } => Status::Conflict,
             Error::Coordinators(_) | Error::ShardUnavailable => Status::Unavailable,
             Error::Attached(_) => Status::Attached,
-            Error::Superseded => Status::Superseded,
-            Error::RolledBack(_) => Status::RolledBack,
+            Error::Superseded | Error::RolledBack(_) => Status::Superseded,
             Error::QueueFull => Status::QueueFull,
             Error::Closed | Error::Inherited | Error::Cloned => Status::Closed,
             Error::Failed { cause, .. } => match cause {
