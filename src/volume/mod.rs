@@ -7,6 +7,7 @@ mod destination;
 mod export;
 mod import;
 mod lost_mark;
+mod older_libraries;
 mod raw;
 mod replicate;
 mod rewriter;
@@ -282,6 +283,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
                 shrink::clear_for_growth(&file, &control, &volume)?;
             } else if blocks < volume.blocks {
                 global.require(Right::Administer, "changing the cluster by discarding blocks")?;
+                older_libraries::refuse_shrink(&file, &volume)?;
             }
             let resized = resize(&control, &volume, blocks, yes)?;
             ("resized", shrink::finish(&file, &control, resized)?)

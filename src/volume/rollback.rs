@@ -19,7 +19,7 @@ use serde::Serialize;
 use super::replicate::OWN_MOMENT;
 use super::rewriter::{Closer, Rewriter, is_disk_full, volumes_of};
 use super::show::{date, ensure_none_lost};
-use super::{PRIMARY_TIMEOUT, room, scan};
+use super::{PRIMARY_TIMEOUT, older_libraries, room, scan};
 use crate::global::Global;
 use crate::output::{confirm, remark, size};
 
@@ -65,6 +65,7 @@ pub fn run(
         confirm(&format!("Discard all that was written to {} since {name}?", volume.name))?;
     }
     if closure.is_none_or(|it| it.snapshot.is_none()) {
+        older_libraries::refuse_rollback(file, &volume.name)?;
         room::check_rollback(file, &volumes, volume, snapshot)?;
     }
     let access = if closure.is_some() { Access::TakeOver } else { Access::Exclusive };

@@ -1,6 +1,7 @@
 //! A gateway fails its client, and the next one on its socket does not take that back.
 
 use std::io::{self, Read, Write};
+use std::os::unix::net::UnixStream;
 
 use rustix::process::Signal;
 
@@ -91,6 +92,20 @@ fn an_accepted_loss() {
 #[test]
 fn an_accepted_loss_under_an_attachment() {
     check::<Disk<false>>(Way::AcceptedLoss);
+}
+
+#[test]
+fn after_a_loss_a_gateway_with_no_note_serves_no_older_process() {
+    let mut cluster = TestCluster::start(2);
+    cluster.allow_error("");
+    cluster.onecopy("volume create disk --size 4MiB").ok();
+    let mut old = Disk::<false>::start(&cluster, "disk");
+    let moment = Way::AcceptedLoss.keep_moment(&mut cluster);
+    assert!(old.store(1));
+    moment.go_back(&mut cluster);
+    old.assert_ended(&cluster, Way::AcceptedLoss);
+    let gateway = Gateway::start(&cluster, "disk");
+    assert!(NbdClient(UnixStream::connect(&gateway.socket).unwrap()).is_closed());
 }
 
 #[test]

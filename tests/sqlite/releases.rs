@@ -102,7 +102,20 @@ fn those_of_0_6_0_do() {
 fn so_does_one_whose_last_commit_0_6_0_left_unfinished() {
     let cluster = load("0.6.0", 3, "unfinished");
     assert_whole(&mut read_only(&cluster));
+    let shrink = || cluster.onecopy("volume resize db --size 3MiB --yes");
+    shrink().fails("has the last commit of an SQLite extension");
     let mut writer = Shell::open(cluster.file_path());
     assert_eq!(writer.run("CREATE TABLE later (id);"), "");
+    shrink().ok();
     assert_whole(&mut writer);
+}
+
+#[test]
+#[ignore = "needs sqlite3"]
+fn such_a_commit_is_missed_if_a_shrink_by_0_6_0_has_cut_it_off() {
+    let cluster = load("0.6.0", 3, "unfinished");
+    cluster.client(0).volume("db").unwrap().discard_range(384..512).unwrap();
+    let (mut shell, said) = Shell::try_open(cluster.file_path(), "db");
+    let said = said + &shell.run("SELECT count(*) FROM notes;");
+    assert!(said.contains("lacks blocks of the database's last commit"), "{said}");
 }

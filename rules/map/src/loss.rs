@@ -108,6 +108,7 @@ impl MapState {
         }
         if successions.iter().any(|it| !it.is_whole()) {
             self.doubt_snapshots(update);
+            self.outdate_stranded();
         }
         for succession @ &Succession { shard, heir, ref source } in successions {
             let entry = &mut self.map.shards[shard.0 as usize];

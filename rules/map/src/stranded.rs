@@ -55,6 +55,13 @@ impl MapState {
         self.stranded.0.get(&id).is_some_and(|it| it.outdated)
     }
 
+    /// A loss sets blocks back under every client, as if another host had had its volume.
+    pub(super) fn outdate_stranded(&mut self) {
+        if self.map.version >= ClusterVersion(8) {
+            self.stranded.0.values_mut().for_each(|it| it.outdated = true);
+        }
+    }
+
     pub(super) fn note_stranded(&mut self, id: VolumeId, edit: VolumeEdit, was_attached: bool) {
         let before = self.stranded.0.get(&id).copied().unwrap_or_default();
         self.set_stranded(id, before.after(edit, was_attached));

@@ -14,6 +14,7 @@ use onecopy_wire::{ClusterId, NodeId, VolumeId};
 use super::{Final, Options, agree, lister, snapshots};
 use crate::global::Global;
 use crate::output::{remark, size};
+use crate::volume::older_libraries;
 use crate::volume::rewriter::{Closer, Rewriter, volumes_of};
 
 /// Begins the name of a replica's moment that no round has brought, as it was a source until then.
@@ -102,6 +103,7 @@ impl Pair {
                 anyhow::Ok(question.is_some())
             };
             check(&mut pairing)?;
+            older_libraries::refuse_rollback(&other, name)?;
             let mut replica = closer.close(CloseFor::Holding, Access::Exclusive)?;
             // Only now can no more writes come.
             replica.begin_or_give_up(|it| {
