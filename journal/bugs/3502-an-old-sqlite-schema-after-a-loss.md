@@ -6,6 +6,6 @@
 
 **Fix.** Its node has `ends_at_loss`, so it closes before any call reaches a shard that has gone back: see [handles and histories](../handles-and-histories.md). The process's next connection gets a new node.
 
-**Tests.** `sqlite::an_accepted_loss` and `sqlite::a_restore` in tests/setbacks.
+**Tests.** `sqlite::an_accepted_loss` in tests/setbacks.
 
 **Cost.** Any accepted loss ends every connection, also of a database that lost nothing. A commit that was under way then fails with an unknown outcome.

@@ -7,7 +7,7 @@ use rustix::process::Signal;
 
 use crate::common::gateway::{Gateway, NbdClient, READ, WRITE};
 use crate::common::{TestCluster, eventually};
-use crate::{User, Way, check};
+use crate::{User, Way, check, check_restore};
 
 /// The tools refuse a volume that is attached, so only a loss meets one that is not `SHARED`.
 struct Disk<const SHARED: bool> {
@@ -37,7 +37,7 @@ impl<const SHARED: bool> User for Disk<SHARED> {
         if !SHARED {
             cluster.onecopy(&format!("volume detach {volume} --take-over")).output();
         }
-        let flags = if SHARED { " --shared" } else { "" };
+        let flags = if SHARED { " --shared --timeout 20s" } else { "" };
         let gateway = Gateway::start(cluster, &format!("{volume}{flags}"));
         // This process stands for the old client and for the new one.
         cluster.onecopy(&format!("volume forget-clients {volume} --yes")).ok();
@@ -110,5 +110,5 @@ fn after_a_loss_a_gateway_with_no_note_serves_no_older_process() {
 
 #[test]
 fn a_restore() {
-    check::<Disk<true>>(Way::Restore);
+    check_restore::<Disk<true>>();
 }

@@ -1,6 +1,6 @@
 //! No user of a volume goes on unaware once that has gone back, whichever way it went.
 //!
-//! Each test has three users on volumes of their own: one idle, one busy and one frozen.
+//! A test has three users on volumes of their own: one idle, one busy and one frozen.
 
 #[path = "../common/mod.rs"]
 mod common;
@@ -70,6 +70,23 @@ fn check<U: User>(way: Way) {
         assert_eq!(new.load(), Some(NEW));
         old.assert_ended(&cluster, way);
     }
+}
+
+/// No server lets a node of the coordinators' earlier history in, so each call waits until its time
+/// is up, whatever its user was doing. One user shows that.
+fn check_restore<U: User>() {
+    let (mut cluster, name) = (TestCluster::start(2), VOLUMES[0]);
+    cluster.allow_error("");
+    cluster.onecopy(&format!("volume create {name} --size 4MiB")).ok();
+    let mut old = U::start(&cluster, name);
+    assert!(old.store(KEPT));
+    let moment = Way::Restore.keep_moment(&mut cluster);
+    assert!(old.store(UNDONE));
+    moment.go_back(&mut cluster);
+    let mut new = U::start(&cluster, name);
+    assert!(new.load() == Some(KEPT) && new.store(NEW));
+    assert!(!old.store(OUTDATED));
+    assert_eq!(new.load(), Some(NEW));
 }
 
 struct SetOnDrop<'a>(&'a AtomicBool);

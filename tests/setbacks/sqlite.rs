@@ -2,7 +2,7 @@
 
 use crate::common::TestCluster;
 use crate::shell::Shell;
-use crate::{NEW, User, Way, check};
+use crate::{NEW, User, Way, check, check_restore};
 
 struct Connection {
     shell: Shell,
@@ -69,5 +69,5 @@ fn an_accepted_loss() {
 #[test]
 #[ignore = "needs sqlite3"]
 fn a_restore() {
-    check::<Connection>(Way::Restore);
+    check_restore::<Connection>();
 }

@@ -53,9 +53,9 @@ impl Moment {
         let run = |cluster: &TestCluster, line: String| cluster.onecopy(&line).ok();
         match (self.way, &self.second_site) {
             (_, Some(other)) => each(|name| {
-                run(other, format!("volume promote {name}"));
+                run(other, format!("volume promote {name} --yes"));
                 replicate(name, other, cluster);
-                run(cluster, format!("volume promote {name}"))
+                run(cluster, format!("volume promote {name} --yes"))
             }),
             (Way::Rollback, _) => {
                 each(|it| run(cluster, format!("snapshot rollback {it}@a --yes")))
@@ -102,7 +102,7 @@ fn accept_loss(cluster: &TestCluster) {
 }
 
 fn replicate(name: &str, from: &TestCluster, to: &TestCluster) -> String {
-    from.onecopy(&format!("volume replicate {name} --to")).arg(to.file_path()).ok()
+    from.onecopy(&format!("volume replicate {name} --yes --to")).arg(to.file_path()).ok()
 }
 
 fn each(command: impl Fn(&'static str) -> String) {
