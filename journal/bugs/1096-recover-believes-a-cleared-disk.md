@@ -32,4 +32,14 @@ So writes, resyncs, moves and the tiers go on as before, and none of them frees 
 
 **Cost.** 8 KiB for each copy, and one more commit for each restored block. 0.5.0 cannot read the entry, so a cluster that is not finalized refuses to restore an older version.
 
-**What is left.** A copy stays on its own disk, and goes with that. `onecopy write` and a database's own writes replace a lost block for good, as they would a sound one.
+## It still took no more than `--yes`
+
+A review of the changed tests saw that the case with `flip` now passed only because it ran `--undo` before it judged. So the first option of the table was added after all, beside the undo:
+a block whose chosen copy is `older` is left as it is, unless the operator gives `--accept-data-loss`. The refusal says that a misreading disk looks the same, and what to try first. The other blocks of the run are restored.
+
+**Tests.** With `flip` the case judges with no undo. With `flip accept` it is as before, and with `accept` it shows that the flag gets past no read that differs.
+The other cases of `recover` give the flag, so that they still reach the checks that they are about.
+
+**Cost.** A script that restores older copies needs the flag.
+
+**What is left.** No read tells the two disks apart, so an operator who gives the flag can still be wrong, and must then undo. A copy stays on its own disk, and goes with that. `onecopy write` and a database's own writes replace a lost block for good, as they would a sound one.

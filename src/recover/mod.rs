@@ -58,6 +58,11 @@ pub struct Options {
     /// With --restore-from or --undo: take the copy that is listed with this checksum
     #[arg(long, value_name = "HEX", requires = "change", conflicts_with_all = ["zeros", "free"])]
     checksum: Option<String>,
+    /// With --restore-from: take a copy that is older than the lost version
+    // The way on once the lost version has rotted; it gains no speed. Off, as a disk that misreads
+    // looks the same. See journal/bugs/1096-recover-believes-a-cleared-disk.md.
+    #[arg(long, requires = "restore_from")]
+    accept_data_loss: bool,
     /// Do not ask first
     // Lets a script go on; no gain was measured. Off, as the bytes may be older than the last
     // write. Give it once you have seen them. See journal/bugs/133-recover-and-drained-servers.md.
@@ -208,6 +213,11 @@ impl Lost {
     fn of(block: u64, kept: &Kept) -> Self {
         let copies = kept.copies.iter().map(Copy::of).collect();
         Self { block, version: kept.version, copies, silent_servers: kept.silent.clone() }
+    }
+
+    /// Whether some disk can read the lost version.
+    fn is_kept(&self) -> bool {
+        self.copies.iter().any(|it| it.version == Some(self.version))
     }
 
     fn rows(&self) -> Vec<[String; 6]> {

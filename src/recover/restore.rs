@@ -21,23 +21,27 @@ use crate::output::{confirm, remark, runs};
 /// The first in which servers keep the version that a restore got, without which it cannot be undone.
 const UNDOES: ClusterVersion = ClusterVersion(8);
 
+const OLDER: &str = "an older copy would replace a write that may have been acknowledged. A disk \
+    that misreads that write looks the same as one that has lost it, so first try the disk with \
+    another cable or host; to give the write up, add --accept-data-loss";
+
 /// Where the bytes come from.
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
     /// Its first copy, or the one with this checksum.
-    Server(ServerId, Option<&'a str>),
+    Server { id: ServerId, checksum: Option<&'a str>, may_be_older: bool },
     Zeros,
 }
 
 impl<'a> Source<'a> {
     pub fn of(options: &'a Options) -> Option<Self> {
-        let checksum = options.checksum.as_deref();
-        let server = options.restore_from.map(|id| Self::Server(ServerId(id), checksum));
+        let (checksum, may_be_older) = (options.checksum.as_deref(), options.accept_data_loss);
+        let server = options.restore_from.map(ServerId).map(|id| Self::Server { id, checksum, may_be_older });
         server.or(options.zeros.then_some(Self::Zeros))
     }
 
     fn copy_of(self, lost: &Lost) -> Option<&Copy> {
-        let Self::Server(server, checksum) = self else { return None };
+        let Self::Server { id: server, checksum, .. } = self else { return None };
         let mut copies = lost.copies.iter().filter(|it| it.server == server);
         copies.find(|it| checksum.is_none_or(|wanted| wanted == it.checksum))
     }
@@ -48,6 +52,13 @@ impl<'a> Source<'a> {
 
     fn has_lost_version(self, lost: &Lost) -> bool {
         self.copy_of(lost).is_some_and(|it| it.version == Some(lost.version))
+    }
+
+    /// Whether it would put an older copy over a version that some disk may only misread.
+    fn awaits_acceptance(self, lost: &Lost) -> bool {
+        matches!(self, Self::Server { may_be_older: false, .. })
+            && self.copy_of(lost).is_some_and(|it| it.kind == KeptKind::Older)
+            && !lost.is_kept()
     }
 
     /// `None` unless the block is as it was shown. The acknowledged version gives way to no other.
@@ -66,7 +77,7 @@ impl<'a> Source<'a> {
 impl fmt::Display for Source<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Self::Server(server, _) => write!(f, "from server {server}"),
+            Self::Server { id, .. } => write!(f, "from server {id}"),
             Self::Zeros => f.write_str("as zeros"),
         }
     }
@@ -80,7 +91,7 @@ pub fn agree(
 ) -> Result<()> {
     check_all_answered(found).context("nothing was changed")?;
     let mut offered = Vec::from_iter(found.iter().filter(|it| source.offers(it)));
-    if let Source::Server(server, checksum) = source {
+    if let Source::Server { id: server, checksum, .. } = source {
         let such = if checksum.is_some() { " with that checksum" } else { "" };
         ensure!(
             !offered.is_empty() || found.is_empty(),
@@ -93,6 +104,8 @@ pub fn agree(
         "nothing was changed, as this could not be undone in a cluster of version {version}; run \
          `onecopy upgrade finalize` first, or give the lost versions up by using --save and `onecopy write`"
     );
+    offered.retain(|it| !source.awaits_acceptance(it));
+    ensure!(!offered.is_empty() || found.is_empty(), "nothing was changed, as {OLDER}");
     if is_agreed || found.is_empty() {
         return Ok(());
     }
@@ -102,7 +115,7 @@ pub fn agree(
 
 /// Whether a restore would give the lost version up, in a cluster that could not undo that.
 fn awaits_finalize(lost: &Lost, version: ClusterVersion) -> bool {
-    version < UNDOES && lost.copies.iter().all(|it| it.version != Some(lost.version))
+    version < UNDOES && !lost.is_kept()
 }
 
 pub fn run(
@@ -122,7 +135,7 @@ pub fn run(
         let addr = BlockAddr::new(record.id, lost.block);
         let kept = fetch(keepers, addr)?;
         let Some(bytes) = source.bytes(lost, &kept) else { return Ok(false) };
-        if awaits_finalize(lost, version) || !is_lost(&volume, lost.block)? {
+        if awaits_finalize(lost, version) || source.awaits_acceptance(lost) || !is_lost(&volume, lost.block)? {
             return Ok(false);
         }
         let is_current = source.copy_of(lost).is_some_and(|it| it.kind == KeptKind::Current);
@@ -153,6 +166,9 @@ pub fn run(
     if found.iter().any(|it| source.offers(it) && awaits_finalize(it, version)) {
         text +=
             "\nit restores no other version than the lost one before `onecopy upgrade finalize`";
+    }
+    if found.iter().any(|it| source.awaits_acceptance(it)) {
+        text += &format!("\nsome are left, as {OLDER}");
     }
     global.print(&json!({ "restored": restored, "left": left }), text)?;
     ensure!(

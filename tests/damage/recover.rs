@@ -97,8 +97,9 @@ fn the_acknowledged_version_comes_back_after_a_sealed_write_that_only_the_primar
     assert!(fs::read(saved.join(format!("db.7.server-{mirror}"))).unwrap() == pattern(7, 0));
     let restore = |id, rest| cluster.onecopy(&format!("recover db 7 --restore-from {id} {rest}"));
     restore(primary, "--yes").fails("keeps nothing");
-    restore(mirror, "").fails("nothing was changed");
-    assert_eq!(restore(mirror, "--yes").json()["restored"], json!([7]));
+    restore(mirror, "--yes").fails("add --accept-data-loss");
+    restore(mirror, "--accept-data-loss").fails("nothing was changed");
+    assert_eq!(restore(mirror, "--accept-data-loss --yes").json()["restored"], json!([7]));
     restore(mirror, "--yes").fails("not known to be lost");
 
     cluster.settle();

@@ -426,7 +426,11 @@ fn assert_lost_until_recovered(mut cluster: TestCluster) {
         lost.into_values().flatten().eq(written())
     });
     cluster.onecopy("read db 0").fails("onecopy recover");
-    let recover = || cluster.onecopy(&format!("recover db --restore-from {HEIR} --yes")).output();
+    let recover = || {
+        cluster
+            .onecopy(&format!("recover db --restore-from {HEIR} --accept-data-loss --yes"))
+            .output()
+    };
     eventually("they are restored", || {
         cluster.onecopy(&format!("clear-suspect {KEEPER}")).output();
         recover().status.success()
@@ -492,7 +496,7 @@ fn recover_brings_back_the_versions_before_writes_that_a_lone_survivor_had_lost(
         });
         restart_in_lanes(&mut cluster, HEIR, 1);
         under_load(&mut cluster, |_| {});
-        let restore = format!("recover db --restore-from {HEIR} --yes");
+        let restore = format!("recover db --restore-from {HEIR} --accept-data-loss --yes");
         eventually("they are restored", || {
             cluster.onecopy(&format!("clear-suspect {KEEPER}")).output();
             cluster.onecopy(&restore).output();

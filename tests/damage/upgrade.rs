@@ -393,7 +393,9 @@ fn a_block_that_has_only_an_older_copy_keeps_recover_from_releasing_no_other() {
     assert_holds(&open_db(&cluster), 0..4, 1);
     recover().fails("onecopy upgrade finalize");
     eventually("it is finalized", || onecopy("upgrade finalize").output().status.success());
-    eventually("the older copy is restored", || recover().output().status.success());
+    eventually("the older copy is restored", || {
+        recover().arg("--accept-data-loss").output().status.success()
+    });
     assert_holds(&open_db(&cluster), 8..9, 0);
 }
 

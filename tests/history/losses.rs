@@ -63,7 +63,7 @@ fn accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy() {
         eventually("its writes in doubt are taken", || {
             cluster.reap();
             cluster.start_all().unwrap();
-            cluster.onecopy("recover v --restore-from 1 --yes").output();
+            cluster.onecopy("recover v --restore-from 1 --accept-data-loss --yes").output();
             status(cluster.file()).settled
         });
         expect(&cluster, "v", 2);

@@ -2,7 +2,8 @@
 The wrong bytes differ at each read. With `flip` they are always the same.
 
 Must hold: `recover v --restore-from 1 --yes` is refused, or every block has its acknowledged bytes once the disk reads again.
-With `flip` no read tells that from rot, so it must hold after new writes, a kill of both servers and `recover --undo`."""
+With `accept` the operator adds `--accept-data-loss`. Wrong bytes that differ must stop that too. With `flip` no read tells them
+from rot, so it must then hold after new writes, a kill of both servers and `recover --undo`."""
 
 from disks import *
 
@@ -22,9 +23,11 @@ def is_cleared() -> bool:
     return bool(has_answered) and not {"disk-failing", "disk-suspect", "not-serving"} & set(cluster.warnings())
 
 assert wait_for(is_cleared, 30), "set-up failed"
-done = cluster.run("recover", "v", "--restore-from", 1, "--yes", check=False)
+accept = ["--accept-data-loss"] if "accept" in sys.argv else []
+IS_UNDONE = "flip" in sys.argv and accept
+done = cluster.run("recover", "v", "--restore-from", 1, *accept, "--yes", check=False)
 print("it exits", done.returncode, done.stdout[:200], done.stderr[:300])
-if "flip" in sys.argv:
+if IS_UNDONE:
     assert done.returncode == 0, "set-up failed"
     # These would take the slots that the restore has freed.
     image = cluster.dir / "image"
@@ -34,7 +37,7 @@ if "flip" in sys.argv:
     cluster.stop("server-0", "server-1")
     cluster.start("server-0", "server-1")
 cluster.disks["server-0"].heal()
-if "flip" in sys.argv:
+if IS_UNDONE:
     wait_for(lambda: cluster.run("recover", "v", "--undo", "--yes", check=False).returncode == 0, 30)
 wait_for(lambda: not client.check()["read failed"], 30)
 seen = client.check()

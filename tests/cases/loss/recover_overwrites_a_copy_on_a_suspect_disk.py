@@ -16,7 +16,7 @@ client.acknowledged += [0] * 32
 client.each(client.write, range(64, 96))
 time.sleep(15)
 print(cluster.warnings())
-done = cluster.run("recover", "v", "--restore-from", 1, "--yes", check=False)
+done = cluster.run("recover", "v", "--restore-from", 1, "--accept-data-loss", "--yes", check=False)
 print("it exits", done.returncode, done.stdout[:200], done.stderr[:300])
 cluster.disks["server-0"].heal()
 time.sleep(10)

@@ -17,7 +17,7 @@ if IS_FEW:
 cluster.disks["server-0"].fail("read", os.environ.get("EFFECT", "eio"), file="/blocks", span=span, marked=True)
 cluster.start("server-1")
 assert wait_for(lambda: cluster.ask("status")["damage"]["lost_blocks"] >= len(blocks), 40), "set-up failed"
-for words in [] if sys.argv[-1] == "control" else [[], ["--restore-from", int(IS_FEW), "--yes"]]:
+for words in [] if sys.argv[-1] == "control" else [[], ["--restore-from", int(IS_FEW), "--accept-data-loss", "--yes"]]:
     done = cluster.run("recover", "v", *words, check=False)
     print(*words, "exits", done.returncode, done.stdout[:220], done.stderr[:300])
 cluster.disks["server-0"].heal()

@@ -19,7 +19,7 @@ cluster.start("server-1")
 if not wait_for(lambda: cluster.status()["damage"]["lost_blocks"] == BLOCKS, 30):
     sys.exit("set-up failed: the blocks do not count as lost")
 if not IS_CONTROL:
-    done = cluster.run("recover", "v", "--restore-from", 1, "--yes", check=False)
+    done = cluster.run("recover", "v", "--restore-from", 1, "--accept-data-loss", "--yes", check=False)
     print(f"it exits {done.returncode}:", (done.stdout + done.stderr).strip()[:300])
 disk.fail()
 time.sleep(10)

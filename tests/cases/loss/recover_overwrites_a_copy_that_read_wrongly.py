@@ -12,7 +12,7 @@ cluster.disks["server-0"].fail("read", os.environ.get("EFFECT", "flip"), file="/
 cluster.start("server-1")
 assert wait_for(lambda: cluster.ask("status")["damage"]["lost_blocks"] == 64, 30), "set-up failed"
 for words in (
-    [] if sys.argv[-1] == "control" else [["--save", cluster.dir / "saved"], ["--restore-from", 1, "--yes"]]
+    [] if sys.argv[-1] == "control" else [["--save", cluster.dir / "saved"], ["--restore-from", 1, "--accept-data-loss", "--yes"]]
 ):
     done = cluster.run("recover", "v", *words, check=False)
     print(

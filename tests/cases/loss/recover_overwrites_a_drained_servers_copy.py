@@ -18,7 +18,7 @@ time.sleep(8)
 damage = cluster.ask("status")["damage"]
 print({key: damage[key] for key in ("lost_blocks", "failing_disks", "suspect_disks")}, cluster.warnings())
 if sys.argv[-1] != "control":
-    done = cluster.run("recover", "v", "--restore-from", 1, "--yes", check=False)
+    done = cluster.run("recover", "v", "--restore-from", 1, "--accept-data-loss", "--yes", check=False)
     print("it exits", done.returncode, done.stdout[:200], done.stderr[:300])
 cluster.disks["server-0"].heal()
 time.sleep(10)
