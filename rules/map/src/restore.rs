@@ -205,9 +205,10 @@ pub fn rebuild(
         map.servers.revision += 1;
     }
     clones::drop_unproven(&mut map.volumes, last_proven);
+    let unlisted = clones::unlisted(&map.volumes, surveys, last_proven);
     snapshots::vet(map, &mut ends, surveys, last_proven, findings);
     volumes::name(&mut map.volumes, &ends, surveys, last_proven, doubted, findings);
-    clones::close_unlisted(&mut map.volumes, surveys, findings);
+    clones::close(&mut map.volumes, unlisted, findings);
     let stored = surveys.iter().map(|it| it.last_volume);
     map.volumes.last_id = stored.fold(map.volumes.last_id, VolumeId::max);
     let generations = map.shards.iter().map(|it| it.generation);

@@ -93,11 +93,21 @@ impl<'a> Copies<'a> {
         others.for_each(|id| entry.former.push_front(id));
     }
 
+    /// A primary stores its term before it answers, so the entry's has not served if that one's whole
+    /// disk lacks it. To count it would put the writes that were acknowledged just before in doubt.
+    fn last_served(&self, entry: &ShardEntry) -> Term {
+        let primary =
+            self.holders.iter().find(|it| entry.primary.is_some_and(|own| own.server == it.0));
+        let has_not_begun =
+            |it: &ShardCopy| it.complete && it.term < entry.term && it.position >= entry.floor;
+        Term(entry.term.0 - u64::from(primary.is_some_and(|it| has_not_begun(it.1))))
+    }
+
     /// The first leads alone, and its partner is then made equal to it.
     pub fn begin_term(&self, entry: &mut ShardEntry) {
         let terms = self.holders.iter().map(|(_, it)| it.term);
         // Any of them may have served. See `versions::last_served`.
-        entry.term = Term(terms.fold(entry.term, Term::max).0 + 2);
+        entry.term = Term(terms.fold(self.last_served(entry), Term::max).0 + 2);
         let positions = self.holders.iter().map(|(_, it)| reach(it));
         let reached = positions.fold(entry.start.max(entry.floor), Version::max);
         entry.start = versions::past_loss(reached);
@@ -269,6 +279,22 @@ mod tests {
             });
             assert_eq!(is_risk, expected, "{left_out:?}");
         }
+    }
+
+    #[test]
+    fn a_term_that_its_primarys_whole_disk_lacks_has_not_served() {
+        let last_served = |change: fn(&mut ShardCopy)| {
+            let (entry, _) = restored(|disks| {
+                disks.iter_mut().for_each(|it| it.term = Term(0));
+                change(&mut disks[0]);
+            });
+            assert!(entry.term > Term(1));
+            versions::last_served(&entry)
+        };
+        assert_eq!(last_served(|_| {}), Term(0));
+        assert_eq!(last_served(|it| it.term = Term(1)), Term(1));
+        assert_eq!(last_served(|it| it.complete = false), Term(1));
+        assert_eq!(last_served(|it| it.position = Version(1)), Term(1), "it is an old copy");
     }
 
     #[test]
