@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use onecopy_auth::Right;
 use onecopy_cluster::{ClusterFile, Control, ControlError, ServerEntry};
+use onecopy_wire::map::ClusterMap;
 use serde::Serialize;
 
 use crate::output::write_out;
@@ -71,16 +72,21 @@ impl Global {
         }
     }
 
-    /// The cluster file with the drained servers too, while they may keep blocks of some shard.
-    pub fn cluster_file_with_keepers(&self) -> Result<ClusterFile> {
+    /// The map, and the cluster file with every server in it, even a drained one.
+    pub fn cluster_file_with_drained(&self) -> Result<(ClusterFile, ClusterMap)> {
         let mut file = self.cluster_file_to_inspect()?;
         let map = Control::new(&file).map()?;
         file.learn_servers(&map.servers);
         file.revoked.extend(&map.revoked);
+        file.servers.retain(|it| map.servers.by_id.contains_key(&it.id));
+        Ok((file, map))
+    }
+
+    /// The cluster file with the drained servers too, while they may keep blocks of some shard.
+    pub fn cluster_file_with_keepers(&self) -> Result<ClusterFile> {
+        let (mut file, map) = self.cluster_file_with_drained()?;
         let is_keeper = |id| map.shards.iter().any(|entry| entry.may_be_on(id));
-        file.servers.retain(|&ServerEntry { id, .. }| {
-            map.servers.by_id.contains_key(&id) && (!map.has_retired(id) || is_keeper(id))
-        });
+        file.servers.retain(|&ServerEntry { id, .. }| !map.has_retired(id) || is_keeper(id));
         Ok(file)
     }
 

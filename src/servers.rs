@@ -8,7 +8,7 @@ use onecopy_auth::Pass;
 use onecopy_cluster::{
     ClusterFile, Control, ControlError, Refusal, Role, ServerEntry, servers_needed,
 };
-use onecopy_inspect::{count, name_some};
+use onecopy_inspect::{count, name_some, volumes_aside};
 use onecopy_os::durable;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Standing};
 use onecopy_wire::{ServerId, ShardId};
@@ -240,6 +240,23 @@ fn check_none_ahead(control: &Control, drained: &[ServerId]) -> Result<()> {
     }
 }
 
+/// Copies that `recover` has set aside do not move with their shards, and may be the only good ones.
+fn need_of_copies_aside(file: &ClusterFile, map: &ClusterMap, ids: &[ServerId]) -> Option<String> {
+    let mut file = file.clone();
+    file.learn_servers(&map.servers);
+    let drained = file.servers.iter().filter(|it| ids.contains(&it.id));
+    let mut kept = drained.flat_map(|server| {
+        volumes_aside(&file, server).into_iter().flatten().map(|volume| (server.id, volume))
+    });
+    kept.find_map(|(server, volume)| {
+        let name = &map.volumes.by_id.get(&volume)?.name;
+        Some(format!(
+            "server {server} keeps copies that a restore has set aside, which may be the only good \
+             ones; run `onecopy recover {name}` with --undo or --save, and then with --free"
+        ))
+    })
+}
+
 /// Waits until no shard needs these servers, or says why some still do.
 ///
 /// They keep a shard while a holder has a damaged or unconfirmed block, or a disk that is suspect or
@@ -255,7 +272,9 @@ fn await_release(
         if ids.iter().all(|&id| map.has_retired(id)) {
             let kept = map.shards.iter().filter(|it| ids.iter().any(|&id| it.may_be_on(id)));
             let kept = Vec::from_iter(kept.map(|entry| entry.shard));
-            let Some(shards) = name_some("shard", &kept) else { return Ok(None) };
+            let Some(shards) = name_some("shard", &kept) else {
+                return Ok(need_of_copies_aside(file, &map, ids));
+            };
             let damage = onecopy_inspect::status(file).damage;
             if damage.lost_blocks > 0 && kept.iter().any(|it| damage.shards.contains(it)) {
                 return Ok(Some(format!(
@@ -319,7 +338,10 @@ fn difference(old: &ServerInfo, new: &ServerEntry) -> String {
         ("domain", or_dash(old.domain.as_ref()), or_dash(new.plain_domain())),
     ];
     let changed = fields.into_iter().filter(|(_, old, new)| old != new);
-    let changes = changed.map(|(field, old, new)| format!("{field} from {old} to {new}"));
+    // Whoever may update the servers chose the map's text.
+    let changes = changed.map(|(field, old, new)| {
+        format!("{field} from {} to {}", old.escape_debug(), new.escape_debug())
+    });
     format!("server {} changes its {}", new.id, Vec::from_iter(changes).join(", and its "))
 }
 

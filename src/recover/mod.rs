@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_auth::Right;
-use onecopy_cluster::{ClusterFile, Control};
+use onecopy_cluster::ClusterFile;
 use onecopy_inspect::{Keepers, Kept, KeptCopy, KeptKind, name_some};
 use onecopy_os::durable;
 use onecopy_wire::clones::Cloned;
@@ -90,7 +90,8 @@ struct Copy {
 pub fn run(options: &Options, global: &Global) -> Result<()> {
     global.require(Right::Administer, "inspecting servers' kept bytes")?;
     let file = global.cluster_file_with_keepers()?;
-    let map = Control::new(&file).map()?;
+    // A drained server keeps what it has set aside.
+    let (with_drained, map) = global.cluster_file_with_drained()?;
     let (volume, source) =
         (volume_or_snapshot(&map.volumes, &options.volume)?, Source::of(options));
     ensure!(
@@ -98,7 +99,7 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
         "a snapshot can only be read; use --save, and `onecopy write` the copies to a clone of it"
     );
     let base = map.volumes.cloned(volume.id).map(|_| Cloned::base(volume.id));
-    let mut keepers = Keepers::connect(&file, (map.servers, map.volumes));
+    let mut keepers = Keepers::connect(&with_drained, (map.servers, map.volumes));
     let aside = aside::Listed::ask(&mut keepers, &volume, options)?;
     if options.undo {
         return aside.undo(&file, &volume, &mut keepers, options, global);

@@ -29,14 +29,22 @@ const OLDER: &str = "an older copy would replace a write that may have been ackn
 #[derive(Clone, Copy)]
 pub enum Source<'a> {
     /// Its first copy, or the one with this checksum.
-    Server { id: ServerId, checksum: Option<&'a str>, may_be_older: bool },
+    Server {
+        id: ServerId,
+        checksum: Option<&'a str>,
+        may_be_older: bool,
+    },
     Zeros,
 }
 
 impl<'a> Source<'a> {
     pub fn of(options: &'a Options) -> Option<Self> {
         let (checksum, may_be_older) = (options.checksum.as_deref(), options.accept_data_loss);
-        let server = options.restore_from.map(ServerId).map(|id| Self::Server { id, checksum, may_be_older });
+        let server = options.restore_from.map(ServerId).map(|id| Self::Server {
+            id,
+            checksum,
+            may_be_older,
+        });
         server.or(options.zeros.then_some(Self::Zeros))
     }
 
@@ -135,7 +143,10 @@ pub fn run(
         let addr = BlockAddr::new(record.id, lost.block);
         let kept = fetch(keepers, addr)?;
         let Some(bytes) = source.bytes(lost, &kept) else { return Ok(false) };
-        if awaits_finalize(lost, version) || source.awaits_acceptance(lost) || !is_lost(&volume, lost.block)? {
+        if awaits_finalize(lost, version)
+            || source.awaits_acceptance(lost)
+            || !is_lost(&volume, lost.block)?
+        {
             return Ok(false);
         }
         let is_current = source.copy_of(lost).is_some_and(|it| it.kind == KeptKind::Current);

@@ -91,6 +91,8 @@ fn with_that_version_rotten_on_both_disks_recover_brings_the_write_back() {
         status.shards.unprotected.is_empty() && status.damage.lost_blocks == 1
     });
     cluster.onecopy("read db 7").fails("onecopy recover");
-    cluster.onecopy(&format!("recover db 7 --restore-from {primary} --accept-data-loss --yes")).ok();
+    cluster
+        .onecopy(&format!("recover db 7 --restore-from {primary} --accept-data-loss --yes"))
+        .ok();
     assert!(cluster.onecopy("read db 7").bytes() == pattern(7, 1));
 }

@@ -38,6 +38,8 @@ pub enum FileError {
     DuplicateAddress(Address),
     #[error("server {0} has no `domain`, but others do; give every server one, or none")]
     MissingDomain(ServerId),
+    #[error("the `domain` of server {0} has a control character; remove that")]
+    UnprintableDomain(ServerId),
     #[error("`{key}` is {bytes} bytes, less than one block; write it with a unit, like \"64MiB\"")]
     UnderOneBlock { key: &'static str, bytes: u64 },
     #[error(
@@ -77,6 +79,12 @@ impl ClusterFile {
         if let Some(address) = repeated(addresses.chain(self.servers.iter().map(|it| &it.address)))
         {
             return Err(FileError::DuplicateAddress(address.clone()));
+        }
+        let is_unprintable = |domain: String| domain.contains(char::is_control);
+        if let Some(it) =
+            self.servers.iter().find(|it| it.plain_domain().is_some_and(is_unprintable))
+        {
+            return Err(FileError::UnprintableDomain(it.id));
         }
         let flash_cache = (self.flash_cache > 0).then_some(("flash_cache", self.flash_cache));
         let sizes = [("ram", self.ram), ("resync_rate", self.resync_rate)];

@@ -3,6 +3,7 @@
 //! A copy is set aside before its block is written, so for a while its slot has another use too.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
 use onecopy_wire::inspect::Restore;
@@ -52,6 +53,15 @@ impl Aside {
 
     pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
         Self(self.0.extract_if(.., |_, it| is_chosen(it.shard)).collect())
+    }
+
+    /// Takes one look-up for each.
+    pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
+        let first = self.0.keys().next().map(|key| key.0.volume());
+        std::iter::successors(first, |&volume| {
+            let last = (BlockAddr::new(volume, BlockAddr::MAX_BLOCKS - 1), Slot::MAX);
+            self.0.range((Excluded(last), Unbounded)).next().map(|(key, _)| key.0.volume())
+        })
     }
 
     pub fn slots(&self) -> impl Iterator<Item = Slot> {

@@ -15,7 +15,7 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Block, BlockAddr, Checksum, ServerId, ShardId, Version, checksum};
 use serde::Serialize;
 
-pub use self::aside::{Aside, SetAside};
+pub use self::aside::{Aside, SetAside, volumes_aside};
 use crate::census::{Census, dial};
 use crate::status::ANSWER_TIMEOUT;
 

@@ -47,7 +47,9 @@ pub use self::background::Background;
 pub use self::damage::{Damage, damaged_copies};
 pub use self::deletion::{Uninformed, await_deletion, await_leases};
 pub use self::expiry::expires_soon;
-pub use self::kept::{Aside, Keepers, Kept, KeptCopy, KeptKind, SETS_ASIDE, SetAside};
+pub use self::kept::{
+    Aside, Keepers, Kept, KeptCopy, KeptKind, SETS_ASIDE, SetAside, volumes_aside,
+};
 pub use self::last_copies::last_copies;
 pub use self::last_heard::{refusal_by, who_hears};
 pub use self::lister::{ListError, Lister, Listing, Outdated};

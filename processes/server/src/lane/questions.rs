@@ -95,6 +95,7 @@ impl Lane {
         status.device = self.machine.store.device_kind().to_owned();
         status.counters.disk_reads = self.machine.store.disk_reads();
         status.counters.bookkeeping_repairs = self.machine.store.bookkeeping_repairs();
+        status.set_aside.0 = self.machine.store.volumes_aside().collect();
         status.builds = self.machine.net.links.older_callers();
         status.builds.insert((Party::Server(status.member.server), Build::THIS));
         status

@@ -2,7 +2,7 @@
 
 use onecopy_wire::inspect::{AsideCopy, Restore};
 use onecopy_wire::version::Since;
-use onecopy_wire::{BlockAddr, ShardId, Version};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use super::Store;
 use crate::aside::{Spared, of_blocks};
@@ -35,6 +35,10 @@ impl Store {
         for copy in self.catalog.aside.of_restore(addr, lost) {
             (copy.restored_as, copy.commit) = (Some(version), commit);
         }
+    }
+
+    pub(crate) fn volumes_aside(&self) -> impl Iterator<Item = VolumeId> {
+        self.catalog.aside.volumes()
     }
 
     /// In the order of their blocks.

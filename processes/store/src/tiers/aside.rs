@@ -15,6 +15,11 @@ impl Tiers {
         [&mut self.flash].into_iter().chain(self.backing.as_mut().map(|it| &mut it.disk))
     }
 
+    /// The volumes that have copies set aside, once for each tier.
+    pub fn volumes_aside(&self) -> impl Iterator<Item = VolumeId> {
+        self.stores().flat_map(Store::volumes_aside)
+    }
+
     /// `None` if a read with `tag` has begun, which ends as one of [`Self::read_kept`] does.
     pub fn answer_aside(&mut self, query: AsideQuery, tag: u64) -> Option<Answer> {
         let (first, last) = match query {

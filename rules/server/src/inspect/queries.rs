@@ -161,6 +161,7 @@ impl Server {
             refused_copy: None,
             files_gone: None,
             revoked: Default::default(),
+            set_aside: Default::default(),
             refused_map: None,
             cpu_micros: 0,
             work_micros: 0,

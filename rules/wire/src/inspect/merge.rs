@@ -32,6 +32,7 @@ impl ServerStatus {
         self.disk_hung |= lane.disk_hung;
         self.fails_reads |= lane.fails_reads;
         self.is_suspect |= lane.is_suspect;
+        self.set_aside.0.extend(lane.set_aside.0);
         self.is_rereading |= lane.is_rereading;
         self.background = std::array::from_fn(|at| self.background[at].beside(lane.background[at]));
         self.ram_capacity += lane.ram_capacity;

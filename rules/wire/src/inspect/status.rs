@@ -80,6 +80,8 @@ pub struct ServerStatus {
     pub nodes: Vec<NodeStatus>,
     /// Its own build, and those of its nodes that are older.
     pub builds: Builds,
+    /// The volumes of which its disk keeps copies that a restore has set aside.
+    pub set_aside: Since<8, BTreeSet<VolumeId>>,
     /// The clones' parents whose cut a shard that it serves has lost.
     pub parents_without_cut: Since<8, BTreeSet<VolumeId>>,
 }

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use onecopy_cluster::{ClusterFile, ServerEntry};
 use onecopy_net::admin::DEFAULT_TIMEOUT;
 use onecopy_wire::inspect::{Answer, AsideCopy, AsideQuery, Query, Restore};
 use onecopy_wire::{BlockAddr, ServerId, Version, VolumeId};
 
 use super::{Keepers, KeptCopy, SETS_ASIDE};
+use crate::census::dial;
+use crate::status::ANSWER_TIMEOUT;
 
 /// About as long as a commit takes.
 const DURABLE_GAP: Duration = Duration::from_millis(1);
@@ -29,6 +32,14 @@ pub struct Aside {
     pub server: ServerId,
     /// What.
     pub copy: AsideCopy,
+}
+
+/// The volumes of which a server has set copies aside. `None` if it does not answer.
+pub fn volumes_aside(file: &ClusterFile, server: &ServerEntry) -> Option<BTreeSet<VolumeId>> {
+    match dial(file, server, ANSWER_TIMEOUT).ok()?.ask(&Query::Status).ok()? {
+        Answer::Status(status) => Some(status.set_aside.0),
+        _ => None,
+    }
 }
 
 impl Keepers {
@@ -83,7 +94,10 @@ impl Keepers {
             while self.links.get(&server).is_none_or(|it| it.version() >= SETS_ASIDE) {
                 let query = Query::Aside(AsideQuery::List(volume, from));
                 let Some(Answer::Aside(page)) = self.ask(server, &query) else {
-                    found.silent.extend(self.is_awaited(server).then_some(server));
+                    // A drained server that is gone may have been erased long ago.
+                    let is_awaited = self.is_awaited(server)
+                        && (self.reached.contains(&server) || !self.is_released(server));
+                    found.silent.extend(is_awaited.then_some(server));
                     break;
                 };
                 let Some(last) = page.last() else { break };
@@ -94,6 +108,10 @@ impl Keepers {
             }
         }
         found
+    }
+
+    fn is_released(&self, server: ServerId) -> bool {
+        self.map.has_retired(server) && !self.map.shards.iter().any(|it| it.may_be_on(server))
     }
 
     /// `None` unless the bytes pass their check.
