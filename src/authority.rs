@@ -31,7 +31,7 @@ pub fn run(step: Step, file: &ClusterFile, global: &Global) -> Result<()> {
     let revoked = &Control::new(file).map()?.revoked | &file.listed_revocations();
     let mut unconfirmed = Vec::new();
     let (files, next) = match step {
-        Step::Add => (steps.add(&revoked)?, "run: onecopy credential authority switch"),
+        Step::Add => (steps.add_next(&revoked)?, "run: onecopy credential authority switch"),
         Step::Switch => (steps.switch(&revoked)?, "run: onecopy credential authority retire"),
         Step::Retire => {
             unconfirmed = revoke(file, steps.retiring(&revoked)?)?;

@@ -4,7 +4,7 @@ use std::fmt::Display;
 use std::net::{IpAddr, SocketAddr};
 use std::time::SystemTime;
 
-use onecopy_auth::{AuthError, Holder, Pass};
+use onecopy_auth::{Holder, Pass};
 use serde::Serialize;
 
 /// The most characters of any one text.
@@ -36,19 +36,6 @@ impl Caller {
     pub fn new(pass: Option<&Pass>, from: Option<SocketAddr>) -> Self {
         let serial = pass.map(|it| it.serial.to_string());
         Self { serial, ..Self::holding(pass.map(|it| &it.holder), from) }
-    }
-
-    /// One whose connection has ended in this error.
-    pub fn refused_for(error: &AuthError, from: Option<SocketAddr>) -> Self {
-        match error {
-            AuthError::Revoked { serial, holder } => {
-                Self { serial: Some(serial.to_string()), ..Self::holding(Some(holder), from) }
-            }
-            AuthError::Forbidden { holder, .. } | AuthError::Retired(holder) => {
-                Self::holding(Some(holder), from)
-            }
-            _ => Self::holding(None, from),
-        }
     }
 
     pub(crate) fn holding(holder: Option<&Holder>, from: Option<SocketAddr>) -> Self {

@@ -41,7 +41,7 @@ struct Held {
 
 impl Succession {
     /// Makes the new authority, and has every file trust it too.
-    pub fn add(self, revoked: &BTreeSet<Serial>) -> Result<Files, CredentialError> {
+    pub fn add_next(self, revoked: &BTreeSet<Serial>) -> Result<Files, CredentialError> {
         let Self(old @ Authority { dir, cluster, owner, .. }) = &self;
         let _lock = old.lock()?;
         if !self.has(NEXT_KEY_FILE) {

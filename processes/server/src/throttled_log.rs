@@ -39,10 +39,16 @@ impl Complaints {
         links.refuse(link, &reason.to_string());
     }
 
-    /// Logs a link's end, unless it was an ordinary one.
-    pub fn note_end(&self, remote: Remote, (origins, link): (&Origins, LinkId), error: &NetError) {
+    /// Logs the end of the link that has just closed, unless it was an ordinary one.
+    pub fn note_end(
+        &self,
+        links: &Links<Remote>,
+        remote: Remote,
+        (origins, link): (&Origins, LinkId),
+        error: &NetError,
+    ) {
         if let NetError::Auth(refusal) = error {
-            let caller = Caller::refused_for(refusal, origins.of(link));
+            let caller = Caller::new(links.last_closed_peer(), origins.of(link));
             record(Event::Refusal, caller, Deed::new("connect"), &refusal.to_string());
         }
         if error.is_mismatch() || error.is_stall() {

@@ -120,6 +120,8 @@ pub struct Links<T> {
     /// Those that have missed one, as their credential had had its share.
     missed_turns: Vec<LinkId>,
     failed: VecDeque<LinkId>,
+    /// See [`Self::last_closed_peer`].
+    closed_peer: Option<Pass>,
     /// The links to send on at the next flush.
     unsent: Vec<LinkId>,
     /// When the messages that wait for company are due.
@@ -171,6 +173,7 @@ impl<T: Copy> Links<T> {
             missed_turns: Vec::new(),
             shares: Shares::default(),
             failed: VecDeque::new(),
+            closed_peer: None,
             unsent: Vec::new(),
             held: BinaryHeap::new(),
             handshakes: VecDeque::new(),
@@ -215,6 +218,11 @@ impl<T: Copy> Links<T> {
     /// Who is at an open link's other end.
     pub fn peer(&self, id: LinkId) -> Option<&Pass> {
         self.table.get(id)?.peer.as_deref()
+    }
+
+    /// What the link of the last [`LinkEvent::Closed`] had proved of its other end.
+    pub fn last_closed_peer(&self) -> Option<&Pass> {
+        self.closed_peer.as_ref()
     }
 
     /// The size of all frames that it has received, and of all that it was given to send.

@@ -77,6 +77,9 @@ impl<T: Copy> Links<T> {
                 if let Some(link) = self.table.remove(id)
                     && let Phase::Failed(error) = link.phase
                 {
+                    // A link has no channel once it goes on in the clear, and no peer before its hello.
+                    let unwelcomed = link.channel.as_ref().and_then(|it| it.peer());
+                    self.closed_peer = link.peer.as_deref().or(unwelcomed).cloned();
                     return Some((id, link.tag, LinkEvent::Closed(error)));
                 }
             } else {

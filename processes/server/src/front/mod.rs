@@ -141,7 +141,12 @@ impl Front {
                 Err(malformed) => self.refuse(link, &malformed),
             },
             LinkEvent::Closed(error) => {
-                self.process.complaints.note_end(remote, (&self.gate.origins, link), &error);
+                self.process.complaints.note_end(
+                    &self.links,
+                    remote,
+                    (&self.gate.origins, link),
+                    &error,
+                );
                 self.withdraw_query(link);
             }
             LinkEvent::Connected(_) => unreachable!("the front dials nobody"),

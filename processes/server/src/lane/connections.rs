@@ -154,7 +154,12 @@ impl Lane {
     }
 
     pub(super) fn on_closed(&mut self, link: LinkId, remote: Remote, error: &NetError) {
-        self.process.complaints.note_end(remote, (&self.origins, link), error);
+        self.process.complaints.note_end(
+            &self.machine.net.links,
+            remote,
+            (&self.origins, link),
+            error,
+        );
         self.forget(link, remote, error);
         if let (Remote::Partner(peer), NetError::OtherLanes(_) | NetError::Refused(_)) =
             (remote, error)
