@@ -51,7 +51,7 @@ def times():
 boot(3, threads=1)
 oc("volume", "resize", "v", "--size", "64GiB", "--yes", check=True)
 fill(100)
-spawn("nbd", BIN, "nbd", "v", "--socket", "nbd.sock", "--cache", "8MiB")
+spawn("nbd", BIN, "nbd", "v", "--shared", "--socket", "nbd.sock", "--cache", "8MiB")
 while not os.path.exists("nbd.sock"):
     time.sleep(0.05)
 before = times()

@@ -23,7 +23,7 @@ class Connection:
 
 
 def gateway():
-    process = spawn("gateway", BIN, "nbd", "v", "--socket", "v.sock", stdout=subprocess.PIPE)
+    process = spawn("gateway", BIN, "nbd", "v", "--shared", "--socket", "v.sock", stdout=subprocess.PIPE)
     process.stdout.readline()
     return process
 
