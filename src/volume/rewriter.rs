@@ -120,7 +120,7 @@ impl Rewriter {
     }
 
     pub fn step(&mut self, step: RewriteStep) -> Result<()> {
-        self.order(step)?;
+        self.record = self.order(step)?;
         // The node's requests then wait at a server that has yet to hear of it.
         self.volume.confirmed_blocks()?;
         Ok(())
@@ -128,7 +128,7 @@ impl Rewriter {
 
     /// Takes a step that opens the volume. All writes must have ended.
     pub fn open(&mut self, step: RewriteStep) -> Result<()> {
-        self.order(step)?;
+        self.record = self.order(step)?;
         self.volume.client().close();
         if let Err(error) = Attached::await_release(&self.file, &self.volume) {
             let name = &self.record.name;
@@ -146,10 +146,10 @@ impl Rewriter {
         })
     }
 
-    fn order(&mut self, step: RewriteStep) -> Result<()> {
+    /// For a step that changes nothing of the volume itself.
+    pub fn order(&self, step: RewriteStep) -> Result<map::Volume> {
         let edit = RewriteEdit::Step(self.token, step);
-        self.record = self.control.rewrite(&self.record, self.node(), edit)?;
-        Ok(())
+        Ok(self.control.rewrite(&self.record, self.node(), edit)?)
     }
 
     /// Call it before a step that gives the volume this size.
@@ -208,11 +208,12 @@ impl Rewriter {
     }
 
     /// Writes `blocks` as `read` gives them. Gives those that it lacked, which the volume has then
-    /// lost too.
+    /// lost too. It tells `advance` below which block all have been written.
     pub fn copy(
         &self,
         read: impl Fn(&[u64]) -> Result<Vec<(u64, Option<Page>)>> + Send,
         blocks: &RoaringTreemap,
+        mut advance: impl FnMut(u64) -> Result<()>,
     ) -> Result<Vec<u64>> {
         let (progress, mut lost_blocks) = (progress(Some(blocks.len()))?, Vec::new());
         thread::scope(|scope| {
@@ -223,7 +224,9 @@ impl Rewriter {
                 let pages = pages?;
                 progress.inc((pages.len() * BLOCK_SIZE) as u64);
                 lost_blocks.extend(pages.iter().filter(|it| it.1.is_none()).map(|it| it.0));
+                let end = pages.last().map_or(0, |it| it.0 + 1);
                 self.write(pages)?;
+                advance(end)?;
             }
             Ok(lost_blocks)
         })

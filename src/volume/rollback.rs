@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use onecopy_auth::Right;
 use onecopy_client::{Access, Error, Failure, Page};
 use onecopy_cluster::{ClusterFile, ControlError, Refusal};
 use onecopy_inspect::{Lister, Snapshots};
@@ -55,6 +56,7 @@ pub fn run(
     (flags, is_agreed): (&Flags, bool),
     global: &Global,
 ) -> Result<()> {
+    global.require(Right::Administer, "rolling a volume back")?;
     let volumes = volumes_of(file)?;
     let found = volumes.snapshot_named(name).filter(|(_, it)| it.is_readable());
     let (volume, snapshot) = found.ok_or_else(|| Refusal::NoSuchSnapshot(name.into()))?;
@@ -204,7 +206,7 @@ fn write_back(
     let changed = lister.changed(rewriter.record.id, cut)?;
     let mut wanted = changed.clone();
     wanted.remove_range(snapshot.blocks..);
-    let copy = || rewriter.copy(|blocks| flags.read(&source, blocks), &wanted);
+    let copy = || rewriter.copy(|blocks| flags.read(&source, blocks), &wanted, |_| Ok(()));
     let marked = match copy() {
         Err(error) if error.downcast_ref().is_some_and(is_disk_full) => {
             // The writes that are being undone may be what has filled it.

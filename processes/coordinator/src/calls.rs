@@ -1,8 +1,8 @@
 //! Answers operators' and nodes' calls.
 
 use futures_util::FutureExt;
-use onecopy_auth::Holder;
-use onecopy_cluster::messages::{Answer, Call, MAX_REQUEST};
+use onecopy_auth::{Holder, Right};
+use onecopy_cluster::messages::{Answer, Call, MAX_ADMIN_REQUEST, MAX_REQUEST};
 use onecopy_map_rules::space::Outlook;
 use onecopy_map_rules::{Action, Refusal};
 use onecopy_protocol::guard::Guard;
@@ -27,7 +27,8 @@ pub async fn serve(
     another_place: impl FnOnce(&Holder) -> Result<(OwnedSemaphorePermit, Permit), Ended>,
 ) -> Result<(), Ended> {
     loop {
-        let call = timeout(PEER_TIMEOUT, framed.receive(MAX_REQUEST)).await??;
+        let longest = longest_request(&framed.peer().holder);
+        let call = timeout(PEER_TIMEOUT, framed.receive(longest)).await??;
         let admitted =
             commands::admit(framed, &call).map_err(|it| Ended::Rejected(it.to_string()))?;
         if let Call::Tunnel(leader) = call {
@@ -42,6 +43,10 @@ pub async fn serve(
         });
         framed.reply(answer).await?;
     }
+}
+
+pub fn longest_request(holder: &Holder) -> usize {
+    if holder.right() == Some(Right::Administer) { MAX_ADMIN_REQUEST } else { MAX_REQUEST }
 }
 
 /// Answers a call that came on a link. One that is forbidden must not end the link, so its caller
@@ -131,6 +136,9 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         Call::Ahead => read(node, |ledger| Answer::Ahead(ledger.state.ahead().collect())).await,
         Call::OutdatedClients(id) => {
             read(node, |it| Answer::OutdatedClients(it.state.has_outdated_clients(id))).await
+        }
+        Call::Pairing(id) => {
+            read(node, |it| Answer::Pairing(it.state.pairing(id).map(Box::new))).await
         }
         Call::Mark(earlier) => {
             let has_passed = |it: &Ledger| earlier.is_none_or(|mark| it.has_passed(mark));

@@ -92,6 +92,7 @@ impl Changes {
             | MapEdit::Detacher(..)
             | MapEdit::Awaited(..)
             | MapEdit::Stranded(..)
+            | MapEdit::Cuts(..)
             | MapEdit::Receipt(..)
             | MapEdit::ExpiredReceipts(_) => {}
         }

@@ -10,7 +10,7 @@ use futures_util::{FutureExt, StreamExt};
 use onecopy_auth::Holder;
 use onecopy_cluster::Interest;
 use onecopy_cluster::messages::{
-    Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_REQUEST, MAX_SERVER_REQUEST, MapMark, ToLink,
+    Answer, FromLink, KEEPALIVE, MAX_PROPOSALS, MAX_SERVER_REQUEST, MapMark, ToLink,
 };
 use onecopy_map_rules::MapEdit;
 use onecopy_map_rules::link::Lists;
@@ -102,7 +102,8 @@ pub async fn serve(node: &Node, framed: &mut Framed) -> Result<(), Ended> {
     let _listing = node.linked.list(framed.caller()?);
     let _use = node.expiries.note_use(framed.peer(), framed.caller()?.0);
     let is_server = matches!(framed.peer().holder, Holder::Server(_));
-    let longest = if is_server { MAX_SERVER_REQUEST } else { MAX_REQUEST };
+    let longest =
+        if is_server { MAX_SERVER_REQUEST } else { calls::longest_request(&framed.peer().holder) };
     let mut link = Link {
         node,
         framed,

@@ -343,7 +343,7 @@ mod tests {
         };
         let edits = [
             edit(1, "deleted", VolumeEdit::Delete),
-            edit(2, "shrunk", VolumeEdit::Resize(4)),
+            edit(2, "shrunk", VolumeEdit::Shrink(4)),
             edit(3, "grown", VolumeEdit::Resize(9)),
         ];
         let image = image_of(["deleted", "shrunk", "grown"].map(create).into_iter().chain(edits));

@@ -70,6 +70,7 @@ impl<'a> Demand<'a> {
             | Call::Tunnel(_)
             | Call::Ahead
             | Call::Mark(_)
+            | Call::Pairing(_)
             | Call::OutdatedClients(_) => return None,
         };
         Some(Self { need, deed, is_command })
@@ -104,9 +105,12 @@ fn of_action(action: &Action) -> (Need<'_>, Deed) {
     match action {
         Action::CreateVolume { name, blocks, importing }
         | Action::CreateCompressedVolume { name, blocks, importing } => {
-            let (need, action) =
-                if *importing { (ADMINISTER, "begin-import") } else { (OPERATE, "create-volume") };
-            (need, Deed::new(action).on(name).with(size(*blocks)))
+            let is_plain = !importing && matches!(action, Action::CreateVolume { .. });
+            let action = if *importing { "begin-import" } else { "create-volume" };
+            (
+                if is_plain { OPERATE } else { ADMINISTER },
+                Deed::new(action).on(name).with(size(*blocks)),
+            )
         }
         Action::Volume { volume, edit } => {
             let (need, deed) = of_volume_edit(&volume.name, edit);
@@ -164,6 +168,7 @@ fn of_volume_edit<'a>(volume: &'a str, edit: &VolumeEdit) -> (Need<'a>, Deed) {
         VolumeEdit::Detach(it) | VolumeEdit::Strand(it) => of_node("detach", it.node),
         VolumeEdit::FinishImport(it) => (ADMINISTER, Deed::new("finish-import").with(size(it))),
         VolumeEdit::Resize(blocks) => (OPERATE, Deed::new("resize-volume").with(size(blocks))),
+        VolumeEdit::Shrink(blocks) => (ADMINISTER, Deed::new("resize-volume").with(size(blocks))),
         // It vouches for discards.
         VolumeEdit::FinishShrink => (ADMINISTER, Deed::new("finish-shrink")),
         VolumeEdit::VictimCache(it) => (OPERATE, Deed::new("victim-cache").with(switch(it))),
@@ -213,6 +218,7 @@ fn of_rewrite(edit: &RewriteEdit) -> Deed {
             RewriteStep::Receive { moment, .. } => {
                 Deed::new("finish-replication").with(format_args!("id {moment}"))
             }
+            RewriteStep::Advance(it) => Deed::new("advance-replication").with(size(it.below)),
             RewriteStep::Open { .. } | RewriteStep::GiveUp => Deed::new("open-volume"),
         },
     }

@@ -38,7 +38,7 @@ impl Sweep {
 impl Sim {
     pub(crate) fn shrink(&mut self, blocks: u64) -> Verdict {
         self.sweep.least = Some(self.sweep.least.map_or(blocks, |least| least.min(blocks)));
-        self.edit_first_volume(VolumeEdit::Resize(blocks))?;
+        self.edit_first_volume(VolumeEdit::Shrink(blocks))?;
         self.sweep_past_end()
     }
 

@@ -12,7 +12,9 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId, Version, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::{Doubt, MapState, Order, Outcome, RECEIPTS, Refusal, Stranded, moves, raise_floor};
+use super::{
+    Cuts, Doubt, MapState, Order, Outcome, RECEIPTS, Refusal, Stranded, moves, raise_floor,
+};
 use crate::space::Survey;
 
 /// A new value for one part of a [`MapState`].
@@ -77,6 +79,8 @@ pub enum MapEdit {
     Rewrite(VolumeId, Option<Box<Rewrite>>),
     /// Says whether and how a volume is a clone. The same holds for the revision. Since version 7.
     Cloned(VolumeId, Option<Cloned>),
+    /// Keeps or forgets what a replica's rounds go on from. Since version 8.
+    Cuts(VolumeId, Option<Box<Cuts>>),
 }
 
 impl MapState {
@@ -141,10 +145,11 @@ impl MapState {
     }
 
     fn bookkeeping_edits(&self, after: &Self) -> Vec<MapEdit> {
-        let Self { map, lost, receipts, detachers, awaited, stranded, reports: _ } = after;
+        let Self { map, lost, receipts, detachers, awaited, stranded, cuts, reports: _ } = after;
         let detachers = changed_or_gone(&self.detachers.0, &detachers.0);
         let awaited = changed_or_gone(&self.awaited.0, &awaited.0);
         let stranded = changed_or_gone(&self.stranded.0, &stranded.0);
+        let cuts = changed_or_gone(&self.cuts.0, &cuts.0);
         let [old, new] = [&self.map, map].map(|it| snapshots_by_id(&it.volumes));
         let snapshots = changed_or_gone(&old, &new);
         let rewrites = changed_or_gone(&self.map.volumes.rewrites.0, &map.volumes.rewrites.0);
@@ -166,6 +171,7 @@ impl MapState {
             .chain(snapshots.map(|((of, id), it)| MapEdit::Snapshot(of, id, it.cloned())))
             .chain(rewrites.map(|(id, it)| MapEdit::Rewrite(id, it.map(Box::new))))
             .chain(clones.map(|(id, it)| MapEdit::Cloned(id, it)))
+            .chain(cuts.map(|(id, it)| MapEdit::Cuts(id, it.map(Box::new))))
             .collect()
     }
 
@@ -217,6 +223,8 @@ impl MapState {
             MapEdit::Rewrite(id, None) => _ = map.volumes.rewrites.0.remove(&id),
             MapEdit::Cloned(id, Some(it)) => _ = map.volumes.clones.0.insert(id, it),
             MapEdit::Cloned(id, None) => _ = map.volumes.clones.0.remove(&id),
+            MapEdit::Cuts(id, Some(it)) => _ = self.cuts.0.insert(id, *it),
+            MapEdit::Cuts(id, None) => _ = self.cuts.0.remove(&id),
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
         }

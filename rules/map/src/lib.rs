@@ -48,7 +48,8 @@ pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
 pub use self::rewrites::{
-    CloseFor, RewriteEdit, RewriteStep, Seen, check_open, check_rewrites, is_closed_but_whole,
+    CloseFor, Cuts, PartialRound, RewriteEdit, RewriteStep, Seen, check_open, check_rewrites,
+    is_closed_but_whole,
 };
 pub use self::servers::NewServer;
 pub use self::snapshots::{Cutting, Progress, SnapshotEdit};
@@ -73,6 +74,8 @@ pub struct MapState {
     awaited: Since<6, BTreeMap<ServerId, Doubt>>,
     /// For each volume whose attachments may have left clients behind.
     stranded: Since<7, BTreeMap<VolumeId, Stranded>>,
+    /// For each volume that has a pairing.
+    cuts: Since<8, BTreeMap<VolumeId, Cuts>>,
     /// What moves are planned by. Only a draft has it, so it is in no log.
     #[serde(skip)]
     reports: Option<Arc<Reports>>,
@@ -167,7 +170,7 @@ impl MapState {
         }
         match edit {
             VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } => self.raise_generation(),
-            VolumeEdit::Resize(_) => self.give_up_snapshot_of(volume.id),
+            VolumeEdit::Resize(_) | VolumeEdit::Shrink(_) => self.give_up_snapshot_of(volume.id),
             _ => {}
         }
         Ok(volume)

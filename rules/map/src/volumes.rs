@@ -2,6 +2,7 @@
 
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{ClusterMap, ShardEntry, Share, Volume, Volumes};
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, NodeId, VolumeId};
 use serde::{Deserialize, Serialize};
 
@@ -69,6 +70,9 @@ pub enum VolumeEdit {
     /// lack some, as after another loss than those of this [`ClusterMap::digest_of_losses`].
     /// Since version 7.
     FinishFlatten(u64),
+    /// As [`Self::Resize`], which from version 8 on only grows, as that needs a lesser right.
+    /// Since version 8.
+    Shrink(u64),
 }
 
 /// Accepts names that are safe in a shell, a URL and an NBD export list.
@@ -92,14 +96,19 @@ pub(super) fn apply(
     if let VolumeEdit::FinishFlatten(losses) = edit {
         clones::finish_flatten(map, &old, losses)?;
     }
-    let ClusterMap { volumes, shards, .. } = map;
+    let ClusterMap { volumes, shards, version, .. } = map;
     let attach = |old, node, replacing| {
         let attachment = Some(Attachment { node, generation: volumes.revision + 1 });
         Ok::<_, Refusal>(Volume { attachment, ..attached_to(whole(old)?, replacing)? })
     };
     let volume = match edit {
         VolumeEdit::FinishImport(blocks) => imported(old, blocks)?,
-        VolumeEdit::Resize(blocks) => resized(whole(old)?, blocks)?,
+        VolumeEdit::Resize(blocks)
+            if blocks < old.usable_blocks() && *version >= ClusterVersion(8) =>
+        {
+            return Err(Refusal::ToolTooOld);
+        }
+        VolumeEdit::Resize(blocks) | VolumeEdit::Shrink(blocks) => resized(whole(old)?, blocks)?,
         VolumeEdit::FinishShrink
             if old.shrinking && shards.iter().any(ShardEntry::may_have_old_copy) =>
         {

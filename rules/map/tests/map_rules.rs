@@ -242,7 +242,7 @@ fn only_an_unfinished_import_is_replaced_and_only_by_another() {
 fn a_refused_edit_changes_nothing() {
     let (mut state, ..) = cluster();
     let v = create(&mut state, "v", BlockAddr::MAX_BLOCKS).unwrap();
-    edit(&mut state, &v, VolumeEdit::Resize(10)).unwrap();
+    edit(&mut state, &v, VolumeEdit::Shrink(10)).unwrap();
     let before = state.clone();
     for name in ["", "-v", "a b", "a/b", "é", &"v".repeat(65)] {
         assert_eq!(create(&mut state, name, 1), Err(Refusal::BadName(name.into())));
@@ -265,7 +265,7 @@ fn a_shrink_ends_only_while_every_shard_has_its_mirror() {
     let (mut state, a, b) = cluster();
     let v = create(&mut state, "v", 9).unwrap();
     swap(&mut state, a, None).unwrap();
-    edit(&mut state, &v, VolumeEdit::Resize(1)).unwrap();
+    edit(&mut state, &v, VolumeEdit::Shrink(1)).unwrap();
     let early = edit(&mut state, &v, VolumeEdit::FinishShrink);
     assert_eq!(early, Err(Refusal::StillShrinking("v".into())));
     swap(&mut state, a, Some(b)).unwrap();
@@ -277,7 +277,7 @@ fn an_order_is_stale_only_if_its_own_volume_may_have_changed() {
     for (own, others, applies) in [(0, 3, true), (1, 3, false), (0, RECEIPTS + 1, false)] {
         let (mut state, ..) = cluster();
         let [w, v] = ["w", "v"].map(|name| create(&mut state, name, 9).unwrap());
-        edit(&mut state, &v, VolumeEdit::Resize(1)).unwrap();
+        edit(&mut state, &v, VolumeEdit::Shrink(1)).unwrap();
         let finish = Action::Volume { volume: (&v).into(), edit: VolumeEdit::FinishShrink };
         let finish = Order { id: u64::MAX, ..order(&state, finish) };
         for volume in [vec![&v; own], vec![&w; others]].concat() {

@@ -9,9 +9,9 @@ use onecopy_map_rules::{
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{ClusterMap, Volumes};
-use onecopy_wire::rewrite::Pairing;
+use onecopy_wire::rewrite::{Base, Pairing};
 use onecopy_wire::version::ClusterVersion;
-use onecopy_wire::{ClusterId, NodeId, ServerId, VolumeId};
+use onecopy_wire::{ClusterId, NodeId, ServerId, Version, VolumeId};
 
 const VOLUME: VolumeId = VolumeId(1);
 const TOOL: NodeId = NodeId(1);
@@ -231,6 +231,19 @@ fn a_replica_opens_only_by_a_promotion_after_which_no_round_counts() {
 }
 
 #[test]
+fn the_list_of_volumes_has_none_of_a_replicas_cuts() {
+    let (mut it, _) = Cluster::replica();
+    let (mark, cuts) = (Default::default(), vec![Version(1 << 40); 16384]);
+    let base = Base { volume: VOLUME, mark, losses: 0, cuts };
+    let sent = Pairing { bases: Some([base.clone(), base]), ..*pairing(0) };
+    let moment = it.take(".moment-2").unwrap();
+    it.step(Receive { pairing: sent.clone().into(), moment, blocks: 8 }).unwrap();
+    let listed = it.volumes().pairing(VOLUME).unwrap().bases.as_ref().unwrap();
+    assert!(listed.iter().all(|base| base.cuts.is_empty()));
+    assert_eq!(it.0.pairing(VOLUME), Some((sent, None)));
+}
+
+#[test]
 fn a_moment_stays_under_a_lasting_name_if_its_promotion_has_lost_a_block() {
     let (mut it, moment) = Cluster::replica();
     it.close(CloseFor::Promotion).unwrap();
@@ -298,16 +311,17 @@ fn a_rollback_of_version_7_goes_on_until_the_finalize_and_is_then_finished_with_
 fn a_sweep_outlasts_snapshots_but_not_another_shrink_to_the_same_size() {
     let finishes = |meanwhile: fn(&mut Cluster)| {
         let mut it = Cluster::new(false);
-        it.edit(VolumeEdit::Resize(4)).unwrap();
+        assert!(it.edit(VolumeEdit::Resize(4)).is_err(), "an operator may order that");
+        it.edit(VolumeEdit::Shrink(4)).unwrap();
         let basis = it.volumes().revision;
         meanwhile(&mut it);
         let finish = Action::Volume { volume: volume(), edit: VolumeEdit::FinishShrink };
         it.order_as_of(basis, finish) != Err(Refusal::Stale)
     };
     assert!(finishes(|it| _ = it.take(".replicate-1").unwrap()));
-    assert!(!finishes(|it| it.edit(VolumeEdit::Resize(2)).unwrap()));
+    assert!(!finishes(|it| it.edit(VolumeEdit::Shrink(2)).unwrap()));
     assert!(!finishes(|it| {
-        let again = [VolumeEdit::FinishShrink, VolumeEdit::Resize(8), VolumeEdit::Resize(4)];
+        let again = [VolumeEdit::FinishShrink, VolumeEdit::Resize(8), VolumeEdit::Shrink(4)];
         again.into_iter().try_for_each(|edit| it.edit(edit)).unwrap();
     }));
 }

@@ -92,7 +92,9 @@ impl Pair {
             if !is_closed_but_whole(&others, record.id) {
                 check_open(&others, record.id).context("the other cluster cannot be used")?;
             }
-            let bases = promoted.bases.clone().map(|[own, theirs]| [theirs, own]);
+            let with_cuts = Control::new(&file).pairing(source.id)?.map(|it| it.0);
+            let same = with_cuts.filter(|it| it.promotions == promoted.promotions);
+            let bases = same.ok_or(Refusal::Stale)?.bases.map(|[own, theirs]| [theirs, own]);
             let mut pairing = Pairing { taken_at: promoted.taken_at, bases, ..pairing };
             let mut is_agreed = options.yes;
             let mut check = |pairing: &mut _| {

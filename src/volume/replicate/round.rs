@@ -2,15 +2,17 @@
 //!
 //! A round copies from a snapshot every block that either side has changed since the two were last
 //! equal, and then takes a snapshot of the replica. So it may stop anywhere: the next round covers
-//! what it has written, and a promotion goes back to the last whole moment.
+//! what it has written, and goes on from the last block that it noted. A promotion goes back to the
+//! last whole moment.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::{Failure, Page};
 use onecopy_cluster::Control;
 use onecopy_inspect::Lister;
-use onecopy_map_rules::RewriteStep;
+use onecopy_map_rules::{PartialRound, RewriteStep};
+use onecopy_wire::Version;
 use onecopy_wire::rewrite::{Base, Pairing};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 use roaring::RoaringTreemap;
@@ -23,6 +25,9 @@ use crate::output::{remark, size};
 use crate::volume::room::{self, Need};
 use crate::volume::scan;
 use crate::volume::show::date;
+
+/// A round notes how far it has got at most this often, as each note is a change of the map.
+const NOTE_AFTER: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
 pub struct Round {
@@ -45,8 +50,9 @@ impl Pair {
     /// to lose what only the replica has.
     pub fn round(&mut self, full: Option<&mut bool>, began: Instant) -> Result<Round> {
         let (replica, other) = (self.replica.record.clone(), self.replica.file.clone());
-        let volumes = self.replica.volumes()?;
-        let pairing = volumes.pairing(replica.id).context("the replica has no source")?;
+        let control = self.replica.control.clone();
+        let (found, volumes) = (control.pairing(replica.id)?, self.replica.volumes()?);
+        let (pairing, partial) = found.context("the replica has no source")?;
         let previous = volumes.closure(replica.id).and_then(|it| volumes.snapshot(it.snapshot?));
         let previous = previous.map(|it| it.1);
         let sent = snapshots(&self.file).take_temporary(&self.source, ".replicate-")?;
@@ -54,7 +60,7 @@ impl Pair {
         let (mut here, mut there) = (lister(&self.file)?, lister(&other)?);
         let (base, losses) = (here.base(id)?.ok_or(Failure::Doubtful)?, there.losses());
         let changes = match &pairing.bases {
-            Some(bases) => self.changes(bases, previous, [&mut there, &mut here])?,
+            Some(bases) => self.changes(bases, &base, previous, [&mut there, &mut here])?,
             None => Ok(None),
         };
         let changed = match (changes, full) {
@@ -71,10 +77,20 @@ impl Pair {
             }
         };
         self.replica.grow(blocks)?;
+        let is_full = changed.is_none();
         let mut changed = match changed {
             Some(changed) => changed,
             None => here.with_data(id, 0..blocks)? | there.with_data(replica.id, 0..blocks)?,
         };
+        let mut noted = 0;
+        if let Some(partial) = partial.filter(|it| it.losses == losses && (it.is_full || !is_full))
+            && control.mark(Some(partial.mark))?.is_some()
+            && let Ok(since) = here.changed_since(&partial.source)?
+        {
+            noted = partial.below;
+            changed.remove_range(..noted);
+            changed |= since;
+        }
         changed.remove_range(blocks..);
         changed |= self.replica.lost_blocks(blocks)?;
         // A promotion needs all the room that an unfinished round has taken.
@@ -83,7 +99,17 @@ impl Pair {
             Ok(Need { written, freed: room::unkept(&mut there, &replica, previous)? & &changed })
         })?;
         let source = self.client.volume(&sent.name())?;
-        self.replica.copy(|blocks| read_all(&source, blocks), &changed)?;
+        let mut due = Instant::now() + NOTE_AFTER;
+        let advance = |below| {
+            if below >= noted && Instant::now() >= due {
+                let mark = control.mark(None)?.context("the other cluster has no map")?;
+                let partial = PartialRound { below, source: base.clone(), is_full, mark, losses };
+                self.replica.order(RewriteStep::Advance(partial.into()))?;
+                due = Instant::now() + NOTE_AFTER.max(began.elapsed() / 10);
+            }
+            Ok(())
+        };
+        self.replica.copy(|blocks| read_all(&source, blocks), &changed, advance)?;
         // A loss meanwhile may have taken blocks out of the listing.
         ensure!(here.base(id)?.is_some(), Failure::Doubtful);
         let moment = take_moment(&self.replica, Snapshot::MOMENT)?;
@@ -91,7 +117,7 @@ impl Pair {
         let own = own.context("the other cluster has accepted a loss meanwhile")?;
         let counted = promotions(&Control::new(&self.file).volumes()?, self.source.id);
         let (promotions, bases) = (pairing.promotions.max(counted), Some([own, base]));
-        let pairing = Pairing { promotions, taken_at, bases, ..pairing.clone() }.into();
+        let pairing = Pairing { promotions, taken_at, bases, ..pairing }.into();
         self.replica.step(RewriteStep::Receive { pairing, moment, blocks })?;
         if let Some(previous) = previous.filter(|it| it.is_temporary()) {
             // If this fails, the coordinators delete it.
@@ -108,6 +134,7 @@ impl Pair {
     fn changes(
         &self,
         [own, sources]: &[Base; 2],
+        present: &Base,
         previous: Option<&Snapshot>,
         [replica, source]: [&mut Lister; 2],
     ) -> Result<Result<Option<RoaringTreemap>, Ahead>> {
@@ -120,7 +147,13 @@ impl Pair {
                 way_on: "if there was one, promote it again with --salvage",
             }));
         }
-        Ok(match source.changed_since(sources)? {
+        // A restore of the other cluster has dropped both bases' cuts. The rest of the source's still
+        // tells whether that has gone back.
+        let mut sources = sources.clone();
+        if sources.cuts.is_empty() {
+            sources.cuts = vec![Version(u64::MAX); present.cuts.len()];
+        }
+        Ok(match source.changed_since(&sources)? {
             Ok(changed) => Ok(replica.changed_since(own)?.ok().map(|own| own | changed)),
             Err(why) => Err(Ahead {
                 why: format!(

@@ -1,13 +1,14 @@
 //! An operator's calls that read and change volumes.
 
 use onecopy_map_rules::{
-    Action, Order, Outcome, Refusal, RewriteEdit, SnapshotEdit, VolumeEdit, VolumeRef,
-    check_volume_name,
+    Action, Order, Outcome, PartialRound, Refusal, RewriteEdit, SnapshotEdit, VolumeEdit,
+    VolumeRef, check_volume_name,
 };
 use onecopy_os::random;
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::{Share, Volume, Volumes};
 use onecopy_wire::proof::FoldProof;
+use onecopy_wire::rewrite::Pairing;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, VolumeId};
 
@@ -57,7 +58,12 @@ impl Control {
         volume: impl Into<VolumeRef>,
         blocks: u64,
     ) -> Result<Volume, ControlError> {
-        self.edit(volume, VolumeEdit::Resize(blocks))
+        let (volume, map) = (volume.into(), self.map()?);
+        let shrinks = map.volumes.by_id.get(&volume.id).is_some_and(|it| blocks < it.blocks);
+        match shrinks && map.version >= ClusterVersion(8) {
+            true => self.edit(volume, VolumeEdit::Shrink(blocks)),
+            false => self.edit(volume, VolumeEdit::Resize(blocks)),
+        }
     }
 
     /// Changes a volume's size, unless that would shrink it, whatever others do to it meanwhile.
@@ -248,6 +254,17 @@ impl Control {
     pub fn mark(&self, earlier: Option<MapMark>) -> Result<Option<MapMark>, ControlError> {
         match self.racers.call(Call::Mark(earlier), self.deadline())? {
             Answer::Mark(mark) => Ok(mark),
+            _ => Err(wrong_answer()),
+        }
+    }
+
+    /// See [`onecopy_map_rules::MapState::pairing`]. It needs version 8.
+    pub fn pairing(
+        &self,
+        volume: VolumeId,
+    ) -> Result<Option<(Pairing, Option<PartialRound>)>, ControlError> {
+        match self.racers.call(Call::Pairing(volume), self.deadline())? {
+            Answer::Pairing(pairing) => Ok(pairing.map(|it| *it)),
             _ => Err(wrong_answer()),
         }
     }

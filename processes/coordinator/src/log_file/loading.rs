@@ -111,6 +111,7 @@ impl From<stored::MapEdit> for MapEdit {
             Version(version) => Self::Version(version),
             Detacher(volume, node) => Self::Detacher(volume, node),
             Awaited(server, why) => Self::Awaited(server, why),
+            Cuts(volume, it) => Self::Cuts(volume, it),
             Stranded(volume, clients) => Self::Stranded(volume, clients),
             Rewrite(volume, it) => Self::Rewrite(volume, it),
             Cloned(id, it) => Self::Cloned(id, it.map(Into::into)),

@@ -120,6 +120,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::Detacher(volume, node) => Self::Detacher(volume, node),
             MapEdit::Awaited(server, why) => Self::Awaited(server, why),
             MapEdit::Stranded(volume, clients) => Self::Stranded(volume, clients),
+            MapEdit::Cuts(volume, ref it) => Self::Cuts(volume, it.clone()),
             MapEdit::Rewrite(volume, ref it) => Self::Rewrite(volume, it.clone()),
             MapEdit::Cloned(id, ref it) => Self::Cloned(id, it.as_ref().map(Into::into)),
             MapEdit::Snapshot(volume, id, ref it) => {

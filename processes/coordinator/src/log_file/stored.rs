@@ -8,6 +8,7 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::Address;
+use onecopy_map_rules::Cuts;
 use onecopy_map_rules::stored::{
     Cloned, ClusterMap, Member, ServerInfo, ShardEntry, Snapshot, Volume,
 };
@@ -130,6 +131,8 @@ pub enum MapEdit {
     Rewrite(VolumeId, Option<Box<Rewrite>>),
     /// Since version 7.
     Cloned(VolumeId, Option<Cloned>),
+    /// Since version 8.
+    Cuts(VolumeId, Option<Box<Cuts>>),
 }
 
 #[derive(Serialize, Deserialize)]

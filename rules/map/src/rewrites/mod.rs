@@ -6,6 +6,7 @@
 //!
 //! A closed volume is never smaller than its goal, as growing may have to wait for a mirror.
 
+mod cuts;
 mod orders;
 mod steps;
 mod version_7;
@@ -17,6 +18,7 @@ use onecopy_wire::rewrite::Closure;
 use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, VolumeId};
 
+pub use self::cuts::{Cuts, PartialRound};
 pub use self::orders::{CloseFor, RewriteEdit, RewriteStep, Seen};
 use self::steps::Draft;
 use super::{MapState, Refusal, VolumeEdit, VolumeRef, snapshots, volumes};
@@ -40,7 +42,7 @@ impl MapState {
             return Err(Refusal::SnapshotsNeedUpgrade);
         }
         let volumes = &self.map.volumes;
-        let mut draft = Draft::of(volumes, volumes::find(volumes, volume)?);
+        let mut draft = Draft::of(self, volumes::find(volumes, volume)?);
         let (id, held) = (volume.id, draft.volume.attachment);
         let (was_closed, generation) = (draft.rewrite.closure.is_some(), volumes.revision + 1);
         match edit {
@@ -57,7 +59,11 @@ impl MapState {
                 keep_attached(&mut draft.volume, generation);
             }
         }
-        let Draft { volume, rewrite, snapshots } = draft;
+        let Draft { volume, rewrite, snapshots, cuts } = draft;
+        match cuts == Cuts::default() {
+            true => self.cuts.0.remove(&id),
+            false => self.cuts.0.insert(id, cuts),
+        };
         // One tool that follows another has no clients.
         match (was_closed, held, volume.attachment) {
             (false, replacing, _) if has_token => {
@@ -91,7 +97,7 @@ impl MapState {
             | VolumeEdit::Reattach { .. }
             | VolumeEdit::Detach(_)
             | VolumeEdit::Strand(_) => Err(Refusal::Attached(it.name.clone())),
-            VolumeEdit::Resize(_) => check_open(volumes, it.id),
+            VolumeEdit::Resize(_) | VolumeEdit::Shrink(_) => check_open(volumes, it.id),
             _ => Ok(()),
         }
     }
@@ -101,7 +107,7 @@ impl MapState {
         let rewrites = &mut self.map.volumes.rewrites.0;
         match edit {
             VolumeEdit::Detach(_) => _ = rewrites.entry(id).and_modify(|it| it.closure = None),
-            VolumeEdit::Delete => _ = rewrites.remove(&id),
+            VolumeEdit::Delete => _ = (rewrites.remove(&id), self.cuts.0.remove(&id)),
             _ => {}
         }
     }

@@ -6,6 +6,8 @@ use onecopy_wire::map::Volumes;
 use onecopy_wire::rewrite::Pairing;
 use serde::{Deserialize, Serialize};
 
+use super::PartialRound;
+
 /// A tool's order. All but the last two are those of version 7, and are refused from version 8 on.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RewriteEdit {
@@ -88,4 +90,6 @@ pub enum RewriteStep {
     },
     /// Opens a volume that is still whole.
     GiveUp,
+    /// Notes how far a replica's round has got, so that the next need not begin again.
+    Advance(Box<PartialRound>),
 }

@@ -3,24 +3,27 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::VolumeId;
 use onecopy_wire::attachment::Attachment;
-use onecopy_wire::map::{Volume, Volumes};
+use onecopy_wire::map::Volume;
 use onecopy_wire::rewrite::{Closure, Pairing, Rewrite};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 
-use super::{CloseFor, RewriteStep, is_whole};
-use crate::{Refusal, volumes};
+use super::{CloseFor, Cuts, RewriteStep, is_whole};
+use crate::{MapState, Refusal, volumes};
 
 /// A copy of all that an order may change, so that a refusal leaves nothing half done.
 pub(super) struct Draft {
     pub volume: Volume,
     pub rewrite: Rewrite,
     pub snapshots: Vec<Snapshot>,
+    pub cuts: Cuts,
 }
 
 impl Draft {
-    pub fn of(volumes: &Volumes, volume: Volume) -> Self {
+    pub fn of(state: &MapState, volume: Volume) -> Self {
+        let (volumes, cuts) =
+            (&state.map.volumes, state.cuts.0.get(&volume.id).cloned().unwrap_or_default());
         let rewrite = volumes.rewrites.0.get(&volume.id).cloned().unwrap_or_default();
-        Self { snapshots: volumes.snapshots_of(volume.id).to_vec(), volume, rewrite }
+        Self { snapshots: volumes.snapshots_of(volume.id).to_vec(), volume, rewrite, cuts }
     }
 
     pub fn close(&mut self, purpose: &CloseFor, token: Attachment) -> Result<(), Refusal> {
@@ -38,6 +41,7 @@ impl Draft {
                 (Some(_), true) => {
                     pairing.iter_mut().for_each(|it| it.promotions += 1);
                     *rollbacks += 1;
+                    self.cuts.note(None);
                 }
                 (Some(_), false) => {}
             },
@@ -79,7 +83,7 @@ impl Draft {
                 if has_diverged {
                     self.rename(present, "diverged");
                 }
-                self.rewrite.pairing = Some(*pairing.clone());
+                self.pair(pairing);
                 self.rewrite.rollbacks += 1;
                 aim(true, present)
             }
@@ -94,7 +98,7 @@ impl Draft {
                 }
                 *moment_blocks = blocks;
                 self.resize(blocks)?;
-                self.rewrite.pairing = Some(*pairing.clone());
+                self.pair(pairing);
                 aim(true, moment)
             }
             RewriteStep::Open { blocks, salvage, keeps_goal }
@@ -113,6 +117,10 @@ impl Draft {
                 self.volume.attachment = None;
                 None
             }
+            RewriteStep::Advance(ref partial) if closure.is_replica => {
+                self.cuts.note(Some(*partial.clone()));
+                Some(closure)
+            }
             RewriteStep::GiveUp if is_whole => {
                 self.volume.attachment = None;
                 None
@@ -121,6 +129,10 @@ impl Draft {
             _ => return Err(Refusal::RollingBack(name)),
         };
         Ok(())
+    }
+
+    fn pair(&mut self, pairing: &Pairing) {
+        self.cuts = Cuts::take_from(self.rewrite.pairing.insert(pairing.clone()));
     }
 
     fn resize(&mut self, blocks: u64) -> Result<(), Refusal> {
