@@ -27,6 +27,12 @@ A second mistake left volumes closed for good: finishing needed a growth or some
 | Keep each volume's last resize in the map, to tell one shrink from the next | It needs a new kind of edit in the log. The receipts show the same, and if they have expired, the sweep is only repeated. |
 | Ask before a promotion whenever the last round was on time | That is so in every real disaster, where a script must not stall. It asks only while the replicating process is still heard. |
 
+## Testing every step
+
+`tests/snapshots/woken.rs` freezes the real command after each change that it makes to the map, runs a rival to its end, writes, and wakes the first. Until the waking, that is a kill too.
+A trait between the commands and the world would have reached every call, and not only every order. It lost as the bugs lay in what the client library does between two calls, which a toy would not have had.
+That test does not stop a command before its first order, nor lose an answer. `rules/map/tests/rewrites.rs` has the first, and the receipts' own tests the second.
+
 ## Costs
 
 A rollback and a round that has anything to send ask every server for its status once more. Only on nearly full disks do they take more listings.

@@ -17,6 +17,7 @@ mod replicas;
 mod rollbacks;
 mod timings;
 mod upkeep;
+mod woken;
 
 use std::ops::Range;
 

@@ -133,3 +133,18 @@ fn one_that_is_killed_before_it_has_a_goal_is_warned_of_and_a_detach_opens_the_v
     cluster.onecopy("volume detach db").ok();
     expect(&cluster, "db", BLOCKS, 0);
 }
+
+#[test]
+fn it_names_a_lost_block_that_it_has_not_written() {
+    let (mut cluster, db) = filled(2);
+    cluster.allow_error("");
+    fill(&db, 300..301, 0, Placement::Uncached);
+    cluster.onecopy("snapshot create db@b").ok();
+    let_disks_note_their_commits();
+    let addr = BlockAddr::new(db.id(), 300);
+    (0..2).for_each(|id| assert!(damage_block(cluster.data_dir(server(id)), addr).unwrap()));
+    cluster.onecopy("read db 300").fails("checksum");
+    let lost = || onecopy_inspect::lost_blocks(cluster.file()).by_volume.remove(&addr.volume());
+    eventually("it is listed", || lost().is_some());
+    cluster.onecopy("snapshot rollback db@b --yes").fails("lost block 300");
+}

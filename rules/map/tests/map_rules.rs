@@ -277,13 +277,12 @@ fn an_order_is_stale_only_if_its_own_volume_may_have_changed() {
     for (own, others, applies) in [(0, 3, true), (1, 3, false), (0, RECEIPTS + 1, false)] {
         let (mut state, ..) = cluster();
         let [w, v] = ["w", "v"].map(|name| create(&mut state, name, 9).unwrap());
-        edit(&mut state, &v, VolumeEdit::Shrink(1)).unwrap();
-        let finish = Action::Volume { volume: (&v).into(), edit: VolumeEdit::FinishShrink };
-        let finish = Order { id: u64::MAX, ..order(&state, finish) };
+        let grow = Action::Volume { volume: (&v).into(), edit: VolumeEdit::Resize(10) };
+        let grow = Order { id: u64::MAX, ..order(&state, grow) };
         for volume in [vec![&v; own], vec![&w; others]].concat() {
             edit(&mut state, volume, VolumeEdit::VictimCache(true)).unwrap();
         }
-        assert_eq!(state.execute(&finish, 0).err(), (!applies).then_some(Refusal::Stale));
+        assert_eq!(state.execute(&grow, 0).err(), (!applies).then_some(Refusal::Stale));
     }
 }
 
