@@ -181,6 +181,11 @@ fn delete(file: &ClusterFile, name: &Name, is_agreed: bool, global: &Global) -> 
              a disk has no room to move them; it stays listed as deleted until the volume's next \
              `onecopy snapshot delete` can finish; see `onecopy status`",
         );
+    } else if deletion == Deletion::Unmirrored {
+        remark(
+            "its space is free, but a clone may need what an absent disk has of it; it stays listed \
+             as deleted until a `onecopy snapshot delete` finds every shard mirrored and none moving",
+        );
     }
     let deleted = Snapshot { state: SnapshotState::Deleted, ..snapshot.clone() };
     global.print(&Row::of(&volume.name, &deleted, None), format!("deleted {full_name}"))

@@ -167,10 +167,11 @@ impl<'a> Export<'a> {
     /// Also says whether it has copied a doubtful snapshot.
     fn run(mut self, file: &ClusterFile, out: Destination) -> Result<(Copied, bool)> {
         let (id, mut lister) = (self.volume.id(), Lister::new(file, PRIMARY_TIMEOUT)?);
+        let control = Control::new(file).with_timeout(PRIMARY_TIMEOUT);
+        let losses = control.map()?.digest_of_losses();
         let before =
             (!self.volume.is_snapshot()).then(|| lister.list(id, EVERY_BLOCK)).transpose()?;
         // This is a volume's moment, so the image has its size as of now.
-        let control = Control::new(file).with_timeout(PRIMARY_TIMEOUT);
         let Subject { record, taken_at, is_doubtful } = self.subject(&control)?;
         if before.is_none() && !self.options.raw {
             self.ending.moment = lister.base(id)?;
@@ -199,6 +200,10 @@ impl<'a> Export<'a> {
         if before.is_none() && self.subject(&control)?.is_doubtful != is_doubtful {
             return Err(Failure::Doubtful.into());
         }
+        ensure!(
+            control.map()?.digest_of_losses() == losses,
+            "a loss was accepted meanwhile, which may have set some of its blocks back; export it again"
+        );
         image.finish(record.blocks, &self.ending).context(CANNOT_WRITE)?;
         let lost_blocks = self.ending.lost_blocks.iter().collect();
         Ok((Copied::of(record, header, self.data_blocks, lost_blocks), is_doubtful))

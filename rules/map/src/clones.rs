@@ -5,6 +5,7 @@ use onecopy_wire::VolumeId;
 use onecopy_wire::clones::{Cloned, Parent};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Volume, Volumes};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
+use onecopy_wire::version::{ClusterVersion, Since};
 
 use super::{Refusal, VolumeRef, volumes};
 
@@ -33,7 +34,10 @@ pub(super) fn create(
     let plain = volumes::create(volumes, name, blocks, false, of.compression)?;
     let clone = Volume { victim_cache: of.victim_cache, ram_limit: of.ram_limit, ..plain };
     volumes.by_id.insert(clone.id, clone.clone());
-    volumes.clones.0.insert(clone.id, Cloned { root: volumes.root_of(of.id), parent });
+    volumes
+        .clones
+        .0
+        .insert(clone.id, Cloned { root: volumes.root_of(of.id), parent, is_sealed: Since(false) });
     volumes.last_id = Cloned::base(clone.id);
     Ok(clone)
 }
@@ -48,10 +52,27 @@ pub(super) fn finish_flatten(
         losses == map.digest_of_losses() && !map.shards.iter().any(ShardEntry::may_have_old_copy);
     match map.volumes.clones.0.get_mut(&clone.id).filter(|it| it.parent.is_some()) {
         Some(_) if !is_safe => return Err(Refusal::FlattenUnmirrored(clone.name.clone())),
-        Some(it) => it.parent = None,
+        Some(it) => (it.parent, it.is_sealed) = (None, Since(map.version >= ClusterVersion(8))),
         None => {}
     }
     Ok(())
+}
+
+/// A disk that has missed the fold has a clone's blocks only under the snapshot's id. It would erase
+/// them on its return, and an accepted loss may make it the only one.
+pub(super) fn check_drop(map: &ClusterMap, volume: VolumeId, id: VolumeId) -> Result<(), Refusal> {
+    let all = map.volumes.snapshots_of(volume);
+    let Some(dropped) = all.iter().find(|it| it.id == id && !it.is_live()) else { return Ok(()) };
+    let mut parents = map.volumes.clones.0.values().filter_map(|it| it.parent);
+    let is_read_through = parents.any(|it| it.volume == volume && it.snapshot < id);
+    // A disk that left before the snapshot began has nothing of it, so an outage piles none up.
+    let may_have_it = |it: &ShardEntry| {
+        it.may_have_old_copy() && it.unprotected_since.is_none_or(|at| at >= dropped.taken_at)
+    };
+    match is_read_through && map.shards.iter().any(may_have_it) {
+        true => Err(Refusal::FoldUnmirrored),
+        false => Ok(()),
+    }
 }
 
 /// Fails unless `all` can become the volume's snapshots.

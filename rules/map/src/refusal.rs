@@ -169,4 +169,9 @@ pub enum Refusal {
          of other moments; to go on with what is left of it, add --salvage"
     )]
     GoalDoubtful(String),
+    /// Since version 8.
+    #[error(
+        "a clone may need the deleted snapshot until every shard has its mirror and none is moving"
+    )]
+    FoldUnmirrored,
 }

@@ -101,7 +101,7 @@ pub enum SnapshotState {
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub struct Cloned {
     pub root: VolumeId,
-    /// Its volume, and the snapshot.
+    /// Its volume, and the snapshot. Since version 8, ids of zero stand for a flatten with seals.
     pub parent: Option<(VolumeId, VolumeId)>,
 }
 

@@ -96,6 +96,19 @@ fn a_group_is_begun_and_named_whole_or_not_at_all() {
 }
 
 #[test]
+fn a_seal_outlasts_the_stored_map_and_none_is_claimed_in_version_7() {
+    for (version, is_sealed) in [(7, false), (8, true)] {
+        let mut state = with_volume(ClusterVersion(version));
+        let snapshot = take(&mut state, "a").unwrap();
+        let clone = clone_of(&mut state, snapshot, "c").unwrap();
+        flatten(&mut state, &clone, 0).unwrap();
+        let cloned = state.map().volumes.cloned(clone.id).unwrap();
+        assert_eq!((cloned.parent, cloned.is_sealed.0), (None, is_sealed));
+        assert_eq!(Cloned::from(stored::Cloned::from(&cloned)), cloned);
+    }
+}
+
+#[test]
 fn a_resize_gives_up_the_one_that_is_being_taken() {
     let mut state = with_volume(ClusterVersion::NEWEST);
     take(&mut state, "a").unwrap();

@@ -66,7 +66,9 @@ mod tests {
         let (sharding, mut volumes) = (Sharding::new(1000), Volumes::default());
         let (copy, root) = (sharding.clone(), VolumeId(7));
         let clones = [VolumeId(9), VolumeId(VolumeId::MAX.0 - 1)];
-        volumes.clones.0.extend(clones.map(|id| (id, Cloned { root, parent: None })));
+        volumes.clones.0.extend(
+            clones.map(|id| (id, Cloned { root, parent: None, is_sealed: Default::default() })),
+        );
         sharding.follow(&volumes);
         sharding.follow(&Volumes::default());
         let at = |id| BlockAddr::new(id, 12345);

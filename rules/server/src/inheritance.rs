@@ -80,8 +80,20 @@ impl View<'_> {
         !self.has(Snapshot::marker(snapshot, self.shard))
     }
 
-    /// Ids that together have a version of every block which the volume inherits, unless an ancestor
-    /// [lacks its cut](Self::lacks_cut). A block is under an earlier one before it is under a later one.
+    /// Whether an accepted loss has set the shard back to before the end of the clone's flatten.
+    pub fn lacks_seal(self, clone: VolumeId) -> bool {
+        self.volumes.cloned(clone).is_some_and(|it| it.is_sealed.0)
+            && !self.has(Cloned::seal(clone, self.shard, self.shard_count))
+    }
+
+    /// Whether no record can prove that a block which the volume has not written is empty.
+    pub fn lacks_records(self, volume: VolumeId) -> bool {
+        let lacks = |it: Parent| self.lacks_cut(it.snapshot) || self.lacks_seal(it.volume);
+        self.lacks_seal(volume) || self.volumes.ancestors(volume).any(lacks)
+    }
+
+    /// Ids that together have a version of every block which the volume inherits, unless it
+    /// [lacks records](Self::lacks_records). A block is under an earlier one before it is under a later one.
     pub fn forebears(self, volume: VolumeId) -> Vec<VolumeId> {
         let base = |id| self.volumes.cloned(id).map(|_| Cloned::base(id));
         let ancestors = self.volumes.ancestors(volume).map(|it| [Some(it.volume), base(it.volume)]);
@@ -105,7 +117,7 @@ impl View<'_> {
             _ if self.has_data(copy) => Whereabouts::At(copy),
             Some(parent) => self.in_snapshot(parent, addr),
             // Only a write of the block frees its copy.
-            None if self.has(copy) => Whereabouts::Unknown,
+            None if self.has(copy) || self.lacks_seal(addr.volume()) => Whereabouts::Unknown,
             None => Whereabouts::Zeros,
         }
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::map::{ClusterMap, Volumes};
 use crate::snapshot::Snapshot;
+use crate::version::Since;
 use crate::{BlockAddr, ShardId, Version, VolumeId};
 
 /// What a volume keeps of having been made from a snapshot.
@@ -17,6 +18,9 @@ pub struct Cloned {
     pub root: VolumeId,
     /// `None` once it has been flattened.
     pub parent: Option<Parent>,
+    /// It was flattened in version 8 or later, so every shard has stored its [seal](Self::seal).
+    #[serde(default)]
+    pub is_sealed: Since<8, bool>,
 }
 
 /// The snapshot that a clone reads through.
@@ -40,6 +44,12 @@ impl Cloned {
     /// What a shard stores before anything else of a clone, so that its disks alone tell it for one.
     pub const fn marker(clone: VolumeId, shard: ShardId) -> BlockAddr {
         BlockAddr::new(Self::base(clone), Snapshot::MAX_BLOCKS + Self::MARKERS + shard.0 as u64)
+    }
+
+    /// What one of so many `shards` stores once the base has all its blocks. A disk from before that
+    /// would otherwise pass for one where the parent had only holes.
+    pub const fn seal(clone: VolumeId, shard: ShardId, shards: usize) -> BlockAddr {
+        BlockAddr(Self::marker(clone, shard).0 + shards as u64)
     }
 
     /// The clone whose marker this is.

@@ -57,7 +57,7 @@ pub struct ShardEntry {
     /// The cluster's newest attachment or change of a snapshot when the entry was made. A new primary
     /// answers nothing until it knows that revision of the volumes.
     pub generation: u64,
-    /// Since when it has had no in-sync mirror, in Unix seconds. For display only.
+    /// Since when it has had no in-sync mirror, in Unix seconds by the leader's clock.
     pub unprotected_since: Option<u64>,
 }
 

@@ -18,7 +18,7 @@ pub struct Snapshot {
     pub name: String,
     /// The volume's size at that moment.
     pub blocks: u64,
-    /// When it was begun, in Unix seconds. For display only.
+    /// When it was begun, in Unix seconds by the leader's clock.
     pub taken_at: u64,
     /// How far it has come.
     pub state: SnapshotState,
@@ -181,4 +181,9 @@ pub enum Folded {
         /// Some of them are still needed, and cannot be read or find no room.
         has_left_some: bool,
     },
+}
+
+impl Folded {
+    /// The end of a walk that has left no block.
+    pub const WHOLE: Self = Self::Passed { last: None, has_left_some: false };
 }

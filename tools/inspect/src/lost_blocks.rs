@@ -21,13 +21,16 @@ pub struct LostBlocks {
     pub unknown: Vec<ShardId>,
     /// The shards with blocks that no in-sync server in reach can read, and that another may yet supply.
     pub undecided: Vec<ShardId>,
-    /// The clones' parents whose cut a shard has lost.
+    /// The clones' parents whose cut a shard has lost, and the flattened clones whose seal.
     pub parents_without_cut: BTreeSet<VolumeId>,
 }
 
-/// The clones that read through one of `parents`.
+/// The clones that are among `parents`, or read through one.
 pub fn heirs_of<'a>(volumes: &'a Volumes, parents: &BTreeSet<VolumeId>) -> Vec<&'a Volume> {
-    let is_heir = |id| volumes.ancestors(id).any(|it| parents.contains(&it.snapshot));
+    let is_heir = |id| {
+        let others = volumes.ancestors(id).flat_map(|it| [it.volume, it.snapshot]);
+        others.chain([id]).any(|it| parents.contains(&it))
+    };
     volumes.by_id.values().filter(|it| is_heir(it.id)).collect()
 }
 

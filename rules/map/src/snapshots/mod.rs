@@ -42,6 +42,8 @@ impl MapState {
         let is_outdated = matches!(edit, SnapshotEdit::Begin(_) | SnapshotEdit::Name(_));
         if is_outdated && self.map.version >= ClusterVersion(8) {
             return Err(Refusal::ToolTooOld);
+        } else if let SnapshotEdit::Drop(id) = *edit {
+            clones::check_drop(&self.map, volume.id, id)?;
         }
         self.edit_snapshots(volume, edit, unix_seconds)
     }
@@ -53,6 +55,11 @@ impl MapState {
         unix_seconds: u64,
     ) -> Result<Vec<Volume>, Refusal> {
         self.edit_group(group, |draft, (volume, name)| {
+            // A round that wakes after a promotion must not hold the volume's writes.
+            if name.starts_with(Snapshot::MOMENT) && draft.map.volumes.closure(volume.id).is_none()
+            {
+                return Err(Refusal::NoReplica(volume.name.clone()));
+            }
             let edit = SnapshotEdit::Begin(name.clone());
             let volume = draft.edit_snapshots(volume, &edit, unix_seconds)?;
             Ok(Volume { id: draft.map.volumes.last_id, ..volume })

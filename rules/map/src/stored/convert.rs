@@ -141,15 +141,22 @@ impl Snapshots {
     }
 }
 
+/// No volume has the id zero.
+const SEALED: (ids::VolumeId, ids::VolumeId) = (ids::VolumeId(0), ids::VolumeId(0));
+
 impl From<&clones::Cloned> for Cloned {
     fn from(it: &clones::Cloned) -> Self {
-        Self { root: it.root, parent: it.parent.map(|it| (it.volume, it.snapshot)) }
+        let parent = it.parent.map(|it| (it.volume, it.snapshot));
+        Self { root: it.root, parent: parent.or(it.is_sealed.0.then_some(SEALED)) }
     }
 }
 
 impl From<Cloned> for clones::Cloned {
     fn from(Cloned { root, parent }: Cloned) -> Self {
-        Self { root, parent: parent.map(|(volume, snapshot)| clones::Parent { volume, snapshot }) }
+        let is_sealed = onecopy_wire::version::Since(parent == Some(SEALED));
+        let parent = parent.filter(|&it| it != SEALED);
+        let parent = parent.map(|(volume, snapshot)| clones::Parent { volume, snapshot });
+        Self { root, parent, is_sealed }
     }
 }
 

@@ -7,6 +7,8 @@ use std::ops::Range;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
 use onecopy_wire::inspect::{Answer, Duty, PAGE};
+use onecopy_wire::map::Volumes;
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::disk::{Disk, Stored};
@@ -17,6 +19,8 @@ use crate::{Server, ServerIo};
 const STEP: usize = 32;
 /// How many blocks are looked at for a page of changes.
 const MOST_PASSED: usize = 4 * PAGE;
+/// No volume has this id. A cursor has it among the blocks that only the lack of a record puts on a list.
+const UNSTORED: VolumeId = VolumeId(0);
 
 impl Server {
     pub(crate) fn stored(
@@ -105,31 +109,34 @@ pub(crate) fn walk_inherited(
     volume: VolumeId,
     blocks: Range<u64>,
     after: Option<BlockAddr>,
-) -> Box<dyn Iterator<Item = BlockAddr> + '_> {
+) -> impl Iterator<Item = BlockAddr> {
     let after_in = move |id| after.filter(|it| it.volume() == id);
-    let View { disk, volumes, shard, .. } = view;
-    // No record then proves a block empty, so each one counts.
-    if let Some(parent) = volumes.ancestors(volume).next()
-        && volumes.ancestors(volume).any(|it| view.lacks_cut(it.snapshot))
-    {
-        let size = volumes.blocks_of(parent.snapshot).or(volumes.blocks_of(volume)).unwrap_or(0);
-        let start = after_in(parent.snapshot).map_or(0, |it| it.block() + 1).max(blocks.start);
-        let all = blocks_in_shard(view, volumes.root_of(volume), start..blocks.end.min(size));
-        return Box::new(all.map(move |block| BlockAddr::new(parent.snapshot, block)));
-    }
     let ids = view.forebears(volume);
-    let passed = ids.iter().position(|&id| after_in(id).is_some()).unwrap_or(0);
-    let walk_of = move |id| walk(disk, shard, id, blocks.clone(), after_in(id));
-    Box::new(ids.into_iter().skip(passed).flat_map(walk_of).map(|it| it.addr))
+    let passed = ids.iter().position(|&id| after_in(id).is_some());
+    let unproved = (passed.is_none() && view.lacks_records(volume)).then(|| {
+        let start = after_in(UNSTORED).map_or(0, |it| it.block() + 1).max(blocks.start);
+        blocks_in_shard(view, volume, start..blocks.end.min(inherited_size(view.volumes, volume)))
+    });
+    let unproved = unproved.into_iter().flatten().map(|block| BlockAddr::new(UNSTORED, block));
+    let walk_of = move |id| walk(view.disk, view.shard, id, blocks.clone(), after_in(id));
+    unproved.chain(ids.into_iter().skip(passed.unwrap_or(0)).flat_map(walk_of).map(|it| it.addr))
+}
+
+/// The size of a clone's parent, or without one the most that it or its snapshots can read.
+fn inherited_size(volumes: &Volumes, clone: VolumeId) -> u64 {
+    let of_parent = volumes.ancestors(clone).next().and_then(|it| volumes.blocks_of(it.snapshot));
+    let own =
+        volumes.snapshots_of(clone).iter().map(|it| it.blocks).chain(volumes.blocks_of(clone));
+    of_parent.or_else(|| own.max()).unwrap_or(0).min(Snapshot::MAX_BLOCKS)
 }
 
 /// Those of `blocks` that lie in the shard, written or not.
 fn blocks_in_shard(
     view: View<'_>,
-    root: VolumeId,
+    volume: VolumeId,
     blocks: Range<u64>,
 ) -> impl Iterator<Item = u64> {
-    let Range { start, end } = blocks;
+    let (Range { start, end }, root) = (blocks, view.volumes.root_of(volume));
     let stripes = (start - start % STRIPE_BLOCKS..end).step_by(STRIPE_BLOCKS as usize);
     stripes
         .filter(move |&first| BlockAddr::new(root, first).shard(view.shard_count) == view.shard)

@@ -2,12 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use onecopy_wire::VolumeId;
-use onecopy_wire::clones::Parent;
 use onecopy_wire::inspect::{Answer, Duty, Query, ShardStatus};
 use onecopy_wire::proof::FoldProof;
-use onecopy_wire::snapshot::{Folded, SnapshotState};
+use onecopy_wire::snapshot::Folded;
 use onecopy_wire::version::Since;
+use onecopy_wire::{Version, VolumeId};
 
 use super::queries::not_ready;
 use crate::{Server, ServerIo};
@@ -29,31 +28,27 @@ impl Server {
                 let primary = shards.by_id.get_mut(&fold.shard).and_then(|it| it.primary_mut());
                 let step = primary.and_then(|it| Some((it.fold(cx, fold)?, it.log.term())));
                 let Some((folded, term)) = step else { return not_ready(fold.shard) };
-                let is_whole = folded == Folded::Passed { last: None, has_left_some: false };
                 let proof = FoldProof { shard: fold.shard, term, signature: Vec::new() };
-                Answer::Folded(folded, Since(is_whole.then_some(proof)))
+                Answer::Folded(folded, Since((folded == Folded::WHOLE).then_some(proof)))
             }),
             _ => self.inspect(io, query),
         }
     }
 
-    /// Only a doubtful snapshot can lack a cut, so a sound cluster looks at no shard for this.
+    /// It looks only at shards that have had a loss.
     pub(super) fn parents_without_cut(
         &self,
         io: &ServerIo<'_>,
         shards: &[ShardStatus],
     ) -> BTreeSet<VolumeId> {
-        let volumes = &self.host.volumes;
-        let is_sound = |parent: &Parent| {
-            let all = volumes.snapshots_of(parent.volume);
-            let at = all.binary_search_by_key(&parent.snapshot, |it| it.id);
-            at.is_ok_and(|at| all[at].state == SnapshotState::Named)
-        };
-        let doubtful =
-            volumes.clones.0.values().filter_map(|it| it.parent).filter(|it| !is_sound(it));
-        let mut parents = BTreeSet::from_iter(doubtful.map(|it| it.snapshot));
-        let served = || shards.iter().filter(|it| it.duty == Duty::Serving);
-        parents.retain(|&id| served().any(|it| self.view(io, it.entry.shard).lacks_cut(id)));
-        parents
+        let has_lost = |it: &&ShardStatus| it.entry.loss_accepted_below > Version::ZERO;
+        let served = shards.iter().filter(|it| it.duty == Duty::Serving).filter(has_lost);
+        let views = Vec::from_iter(served.map(|it| self.view(io, it.entry.shard)));
+        let clones = &self.host.volumes.clones.0;
+        let parents = clones.values().filter_map(|it| Some(it.parent?.snapshot));
+        let mut lacking = BTreeSet::from_iter(parents);
+        lacking.retain(|&id| views.iter().any(|it| it.lacks_cut(id)));
+        lacking.extend(clones.keys().filter(|&&id| views.iter().any(|it| it.lacks_seal(id))));
+        lacking
     }
 }

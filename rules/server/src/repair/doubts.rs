@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_protocol::guard::Guard;
 use onecopy_protocol::versions;
-use onecopy_wire::clones::Cloned;
 use onecopy_wire::gaps::Gaps;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::snapshot::Snapshot;
@@ -40,10 +39,8 @@ pub(crate) fn on_disk(cx: &Cx<'_>, entry: &ShardEntry) -> BTreeSet<Wanted> {
 }
 
 /// A marker has no bytes that an operator could choose, and a new version would move its cut.
-fn is_marker(cx: &Cx<'_>, entry: &ShardEntry, addr: BlockAddr) -> bool {
-    let has_its_place = addr == Snapshot::marker(addr.volume(), entry.shard)
-        || Cloned::marked_by(addr, entry.shard).is_some();
-    has_its_place && !cx.host.volumes.by_id.contains_key(&addr.volume())
+fn is_marker(cx: &Cx<'_>, addr: BlockAddr) -> bool {
+    addr.block() >= Snapshot::MAX_BLOCKS && !cx.host.volumes.by_id.contains_key(&addr.volume())
 }
 
 /// What no disk has vouched for so far. None of it is stored before the last disk has been heard, so
@@ -81,7 +78,7 @@ impl Doubts {
         let own = self.own.into_iter().filter(|&(addr, version)| present(addr) == version);
         let listed = self.listed.into_iter().filter(|&(addr, version)| present(addr) < version);
         let mut last = None;
-        let blocks = own.chain(listed).filter(|&(addr, _)| !is_marker(cx, entry, addr));
+        let blocks = own.chain(listed).filter(|&(addr, _)| !is_marker(cx, addr));
         for (addr, version) in BTreeMap::from_iter(blocks) {
             tracing::warn!(block = ?addr, ?version, "no disk knows whether a write was kept");
             last = Some(cx.apply_missing(entry.shard, addr, versions::undecided(entry)));

@@ -82,7 +82,7 @@ pub struct ServerStatus {
     pub builds: Builds,
     /// The volumes of which its disk keeps copies that a restore has set aside.
     pub set_aside: Since<8, BTreeSet<VolumeId>>,
-    /// The clones' parents whose cut a shard that it serves has lost.
+    /// The clones' parents whose cut a shard that it serves has lost, and the clones whose seal.
     pub parents_without_cut: Since<8, BTreeSet<VolumeId>>,
 }
 

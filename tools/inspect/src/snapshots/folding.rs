@@ -24,10 +24,12 @@ use crate::parallel;
 const WALKS: usize = 3;
 
 /// How far a deletion has got. Either way the snapshot can no longer be opened.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Deletion {
     /// Nothing is left of it.
     Whole,
+    /// Its space is free, but a disk that has missed that may have a clone's blocks under its id.
+    Unmirrored,
     /// It still has blocks that an older snapshot needs, as they are lost or a disk is full.
     Unfinished,
 }
@@ -49,9 +51,7 @@ impl Snapshots {
         self.control.edit_snapshots(volume, SnapshotEdit::Delete(snapshot))?;
         let (volumes, mut deletion) = (self.control.volumes()?, Deletion::Whole);
         for deleted in volumes.snapshots_of(volume.id).iter().filter(|it| !it.is_live()) {
-            if self.fold(deleted.id)? == Deletion::Unfinished {
-                deletion = Deletion::Unfinished;
-            }
+            deletion = deletion.max(self.fold(deleted.id)?);
         }
         Ok(deletion)
     }
@@ -61,9 +61,12 @@ impl Snapshots {
         let map = self.control.map()?;
         let Some((volume, _)) = map.volumes.snapshot(snapshot) else { return Ok(Deletion::Whole) };
         let drop = || self.control.edit_snapshots(volume, SnapshotEdit::Drop(snapshot));
-        Ok(self
-            .walk_to_end(&map, snapshot, drop)?
-            .map_or(Deletion::Unfinished, |_| Deletion::Whole))
+        match self.walk_to_end(&map, snapshot, drop) {
+            Err(SnapshotError::Control(ControlError::Refused(Refusal::FoldUnmirrored))) => {
+                Ok(Deletion::Unmirrored)
+            }
+            dropped => Ok(dropped?.map_or(Deletion::Unfinished, |_| Deletion::Whole)),
+        }
     }
 
     /// Takes every shard's [`Fold`] of this id. If they have left no block, it shows the leader

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
 use onecopy_net::admin::ServerClient;
-use onecopy_protocol::timing::LONGEST_HOLD;
 use onecopy_wire::map::ClusterMap;
 use onecopy_wire::{ServerId, ShardId};
 
@@ -39,9 +38,9 @@ pub enum SnapshotError {
         "the servers answer this host after {} ms, and hold writes for only {} ms; \
          run the command nearer to them",
         .0.as_millis(),
-        LONGEST_HOLD.as_millis()
+        .1.as_millis()
     )]
-    TooFar(Duration),
+    TooFar(Duration, Duration),
     #[error(transparent)]
     Control(#[from] ControlError),
 }

@@ -8,7 +8,7 @@ use onecopy_cluster::{ControlError, Refusal};
 use onecopy_map_rules::{Cutting, Progress, SnapshotEdit, VolumeRef};
 use onecopy_net::admin::ServerClient;
 use onecopy_os::random;
-use onecopy_protocol::timing::LONGEST_HOLD;
+use onecopy_protocol::timing::longest_hold;
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::map::{ClusterMap, Volume};
 use onecopy_wire::snapshot::{CutRow, CutStep, Snapshot, SnapshotState};
@@ -94,6 +94,7 @@ impl Snapshots {
         let (mut cutting, mut links, mut pause) = (Cutting::default(), BTreeMap::new(), POLL);
         let mut map = self.control.map()?;
         let named = as_named(&map, begun)?;
+        let hold = longest_hold(&map.volumes, begun.iter().map(|it| it.0.id));
         self.dial_primaries(&map, &mut links);
         loop {
             let asked = Instant::now();
@@ -102,10 +103,10 @@ impl Snapshots {
             match cutting.on_answers(&map.shards, &rows, random::number()) {
                 // A hold would stop the writers, and run out before the cut arrives.
                 Progress::Next
-                    if matches!(cutting.step(), CutStep::Hold(_)) && round_trip >= LONGEST_HOLD =>
+                    if matches!(cutting.step(), CutStep::Hold(_)) && round_trip >= hold =>
                 {
                     if Instant::now() >= give_up {
-                        return Err(SnapshotError::TooFar(round_trip));
+                        return Err(SnapshotError::TooFar(round_trip, hold));
                     }
                     cutting = Cutting::default();
                 }

@@ -1,4 +1,4 @@
-//! What a primary writes for a clone: its marker, and the copies in its base.
+//! What a primary writes for a clone: its marker, the copies in its base, and its seal.
 //!
 //! A flatten copies the inherited blocks there, a page at a time, as a tool asks. No block of the
 //! clone changes by that, so its caches, versions and snapshots stay as they are.
@@ -54,6 +54,16 @@ impl Primary {
         let page = Vec::from_iter(walk_inherited(view, clone, blocks, after).take(folds::PAGE));
         let steps = page.iter().map(|it| self.flatten_block(cx, it.within(clone)));
         folds::progress(page.get(folds::PAGE - 1).copied(), steps)
+    }
+
+    /// The last step of a walk that has left no block. It succeeds once the seal has committed.
+    pub(super) fn seal(&mut self, cx: &mut Cx<'_>, clone: VolumeId) -> Result<(), Refused> {
+        let seal = Cloned::seal(clone, self.shard, cx.host.shard_count);
+        if self.log.last_version(cx, seal) == Version::ZERO {
+            self.write_marker(cx, clone)?;
+            self.write_own(cx, seal, Stored::Zeros)?;
+        }
+        (!self.log.is_writing(seal)).then_some(()).ok_or(Refused::ForNow)
     }
 
     /// Takes the block's next step. It succeeds once the block needs no parent.

@@ -4,7 +4,7 @@
 //! A deposed primary answers too. Only the commit of its marker shows that it was the one to hold.
 
 use onecopy_protocol::guard::Guard;
-use onecopy_protocol::timing::LONGEST_HOLD;
+use onecopy_protocol::timing::longest_hold;
 use onecopy_wire::map::Volumes;
 use onecopy_wire::snapshot::{CutState, CutStep, Snapshot, SnapshotState};
 use onecopy_wire::{Time, VolumeId};
@@ -63,7 +63,8 @@ impl Primary {
         }
         match step {
             CutStep::Hold(attempt) if self.log.is_leased(cx.now) => {
-                self.snapshots.holds.push(Hold { attempt, volumes, until: cx.now + LONGEST_HOLD });
+                let until = cx.now + longest_hold(&cx.host.volumes, volumes.iter().copied());
+                self.snapshots.holds.push(Hold { attempt, volumes, until });
                 Some(CutState::Held)
             }
             CutStep::Cut(_) if held == Some(volumes) || !Guard::CutNeedsHold.holds() => {

@@ -42,13 +42,17 @@ impl Primary {
         if !is_informed || !self.log.is_open() {
             return None;
         } else if volumes.is_deleted(fold.snapshot) {
-            return Some(Folded::Passed { last: None, has_left_some: false });
+            return Some(Folded::WHOLE);
         }
         let walk = self.snapshots.walks.get(&fold.snapshot).copied().unwrap_or_default();
-        let step = match volumes.clone_with_base(fold.snapshot) {
+        let clone = volumes.clone_with_base(fold.snapshot);
+        let mut step = match clone {
             Some(clone) => self.flatten(cx, clone, walk.after),
             None => self.fold_page(cx, fold.snapshot, walk.after)?,
         };
+        if let Some(clone) = clone.filter(|_| step == Folded::WHOLE && !walk.has_left_some) {
+            step = progress(None, [self.seal(cx, clone)].into_iter());
+        }
         let Folded::Passed { last, has_left_some } = step else { return Some(step) };
         let (walks, has_left_some) =
             (&mut self.snapshots.walks, has_left_some || walk.has_left_some);

@@ -60,7 +60,7 @@ impl Primary {
         let old = match old {
             Ok(old) => Some(old),
             Err(LoadFailure::NoAnswer) => None,
-            Err(_) => self.is_past_hope(cx, loaded).then_some(Stored::Lost),
+            Err(why) => self.is_past_hope(cx, loaded, why).then_some(Stored::Lost),
         };
         let is_current = self.old_bytes(cx, addr).err() == Some(loaded)
             && cx.disk.version(self.shard, loaded) == version;
@@ -90,10 +90,11 @@ impl Primary {
     }
 
     /// The write would destroy the last copy that a disk which is away, or fails all reads, has.
-    fn is_past_hope(&self, cx: &Cx<'_>, addr: BlockAddr) -> bool {
+    fn is_past_hope(&self, cx: &Cx<'_>, addr: BlockAddr, why: LoadFailure) -> bool {
         let partner = cx.host.partners.of(self.shard, self.log.partner());
         let may_heal = !cx.conduct().keeps_lead || partner.fails_reads && self.log.has_mirror(cx);
-        self.is_listed_as_lost(cx, addr) && !may_heal || !Guard::KeepAwaitsHolders.holds()
+        why == LoadFailure::Lost && self.is_listed_as_lost(cx, addr) && !may_heal
+            || !Guard::KeepAwaitsHolders.holds()
     }
 
     fn order_keep(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, write: Own) {
