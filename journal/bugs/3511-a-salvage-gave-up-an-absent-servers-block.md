@@ -1,0 +1,15 @@
+# 3511: `export --salvage` stored a block as lost whose holder was only away
+
+**Found by** an independent test of 0.6.0.
+
+**How it showed.** The export listed eight blocks as lost, and the volume was whole once the server was back.
+
+**Cause.** That of [2304](2304-a-rollback-lost-what-an-absent-mirror-had.md).
+
+**Fix.** That of 2304. A live volume's read still answers `Corrupt` for both, as programs rely on that. So an export without a snapshot asks the map whether a server outside the in-sync set may have the block.
+
+**On the way.** The test's fuzzy export at first succeeded, rightly: the block was in storage RAM.
+
+**Cost.** A salvage needs that server back, or declared lost.
+
+**Test.** `proofs::a_salvage_gives_a_block_up_only_once_its_absent_holder_is_declared_lost`.
