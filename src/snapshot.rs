@@ -222,6 +222,18 @@ pub fn volume_or_snapshot(volumes: &Volumes, name: &str) -> Result<Volume, Refus
     Ok(Volume { id: it.id, name: name.into(), blocks: it.blocks, ..volume.clone() })
 }
 
+/// The same, or else a deleted snapshot that still has blocks for older ones.
+pub fn holder_of_blocks(volumes: &Volumes, name: &str) -> Result<Volume, Refusal> {
+    let deleted = || {
+        let (volume, snapshot) = name.split_once('@')?;
+        let volume = volumes.named(volume)?;
+        let all = volumes.snapshots_of(volume.id);
+        let it = all.iter().rfind(|it| it.name == snapshot && !it.is_live())?;
+        Some(Volume { id: it.id, name: name.into(), blocks: it.blocks, ..volume.clone() })
+    };
+    volume_or_snapshot(volumes, name).or_else(|refusal| deleted().ok_or(refusal))
+}
+
 pub fn parse_name(text: &str) -> Result<Name> {
     let (volume, snapshot) =
         text.split_once('@').context("name both the volume and the snapshot, as in db@monday")?;

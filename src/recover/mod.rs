@@ -22,7 +22,7 @@ use serde_json::json;
 use self::restore::Source;
 use crate::global::Global;
 use crate::output::{or_dash, table};
-use crate::snapshot::volume_or_snapshot;
+use crate::snapshot::holder_of_blocks;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("change").args(["restore_from", "zeros", "undo", "free"]))]
@@ -92,8 +92,7 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
     let file = global.cluster_file_with_keepers()?;
     // A drained server keeps what it has set aside.
     let (with_drained, map) = global.cluster_file_with_drained()?;
-    let (volume, source) =
-        (volume_or_snapshot(&map.volumes, &options.volume)?, Source::of(options));
+    let (volume, source) = (holder_of_blocks(&map.volumes, &options.volume)?, Source::of(options));
     ensure!(
         map.volumes.by_id.contains_key(&volume.id) || source.is_none() && !options.undo,
         "a snapshot can only be read; use --save, and `onecopy write` the copies to a clone of it"

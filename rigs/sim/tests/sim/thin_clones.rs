@@ -90,7 +90,8 @@ fn a_parent_is_deleted_only_once_its_clone_is_flat() {
 
 #[test]
 fn a_flatten_does_not_count_on_a_write_that_a_failover_may_undo() {
-    needs(Guard::FlattenAwaitsCommit, OneMoment, || {
+    // Without the guard the successor also lacks the seal, so the read fails and gives no zeros.
+    needs(Guard::FlattenAwaitsCommit, Progress, || {
         let (mut sim, _, addr) = start(config())?;
         sim.excuse(&OUTAGE);
         is_inherited(&mut sim, 0, addr)?;

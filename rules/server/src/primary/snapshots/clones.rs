@@ -63,7 +63,8 @@ impl Primary {
             self.write_marker(cx, clone)?;
             self.write_own(cx, seal, Stored::Zeros)?;
         }
-        (!self.log.is_writing(seal)).then_some(()).ok_or(Refused::ForNow)
+        let is_pending = self.log.is_writing(seal) && Guard::FlattenAwaitsCommit.holds();
+        (!is_pending).then_some(()).ok_or(Refused::ForNow)
     }
 
     /// Takes the block's next step. It succeeds once the block needs no parent.
