@@ -12,7 +12,6 @@ mod placement;
 mod table;
 mod unit;
 
-use std::mem;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -242,7 +241,7 @@ impl Space {
     }
 
     fn note_changes(&self, table: &mut Table) -> Result<()> {
-        let unlisted = mem::take(&mut self.placement().unlisted);
+        let unlisted = self.placement().take_unlisted();
         unlisted.into_iter().try_for_each(|(unit, to)| table.set(unit, to))
     }
 }

@@ -59,8 +59,8 @@ pub struct Placement {
     /// By grain, units that read as zeros, and that the table lists as garbage, so a crash leaves no
     /// page in a free one. A fork can have one at once.
     pub spares: [VecDeque<Unit>; 2],
-    /// The changes that the table has yet to get, oldest first.
-    pub unlisted: Vec<(Unit, Use)>,
+    /// The changes that the table has yet to get, oldest first, each with the fork that it is about.
+    unlisted: Vec<(Fork, Unit, Use)>,
     /// The blocks of the units that hold pages or garbage.
     pub in_use: u64,
     /// Those of the agent's own forks.
@@ -157,7 +157,7 @@ impl Placement {
         {
             let grain = placed.position(start).1;
             let unit = self.spares[grain as usize].pop_front().expect("they were counted");
-            self.unlisted.push((unit, Use::Pages(fork, (start / grain.blocks()) as u32)));
+            self.unlisted.push((fork, unit, Use::Pages(fork, (start / grain.blocks()) as u32)));
             placed.units.push(unit);
             self.in_use += grain.blocks();
             self.own += u64::from(is_own(fork)) * grain.blocks();
@@ -174,13 +174,27 @@ impl Placement {
         while placed.units.len() > kept {
             let unit = placed.units.pop().expect("it has more than none");
             let start = placed.capacity();
-            self.unlisted.push((unit, Use::Garbage((placed.written - start) as u32)));
+            self.unlisted.push((fork, unit, Use::Garbage((placed.written - start) as u32)));
             placed.written = start;
             self.own -= u64::from(is_own(fork)) * unit.grain().blocks();
         }
         if keep == 0 {
             self.forks.remove(&fork);
         }
+    }
+
+    /// Each step from one list to another costs the table a write, so the forks take their steps
+    /// together. Each one's changes stay in their order, which leaves it no gap after a crash.
+    pub fn take_unlisted(&mut self) -> Vec<(Unit, Use)> {
+        let mut last = FxHashMap::default();
+        let mut changes = Vec::from_iter(self.unlisted.drain(..).map(|(fork, unit, to)| {
+            let list = unit.entry().0;
+            let (step, at) = last.entry(fork).or_insert((0_u32, list));
+            (*step, *at) = (*step + u32::from(*at != list), list);
+            ((*step, list), (unit, to))
+        }));
+        changes.sort_by_key(|it| it.0);
+        changes.into_iter().map(|it| it.1).collect()
     }
 
     /// The blocks past a fork's end that must be discarded before it grows over them.
@@ -211,6 +225,28 @@ mod tests {
     }
 
     #[test]
+    fn forks_that_grew_side_by_side_are_freed_in_few_writes_and_each_from_its_end() {
+        let mut placement = Placement { most_whole_forks: Some(0), ..Placement::default() };
+        let forks = Vec::from_iter((0..1000).map(|relation| Fork { relation, ..FORK }));
+        let cells = (0..12_000).map(|it| Unit::around(EXTENT + it * CELL, Grain::Cell));
+        placement.spares[Grain::Cell as usize].extend(cells);
+        for cells in 1..=12 {
+            assert!(forks.iter().all(|&fork| placement.grow(fork, cells * CELL)));
+        }
+        let owners = BTreeMap::from_iter(placement.take_unlisted());
+        forks.iter().for_each(|&fork| placement.cut(fork, 0));
+
+        let (changes, mut left) = (placement.take_unlisted(), [12; 1000]);
+        assert!(changes.chunk_by(|a, b| a.0.entry().0 == b.0.entry().0).count() < 100);
+        for (unit, _) in changes {
+            let Use::Pages(fork, index) = owners[&unit] else { panic!("it had no fork") };
+            left[fork.relation as usize] -= 1;
+            assert_eq!(index, left[fork.relation as usize]);
+        }
+        assert_eq!(left, [0; 1000]);
+    }
+
+    #[test]
     fn a_forks_pages_keep_blocks_of_their_own_through_every_resize_and_a_start() {
         for most_whole_forks in [None, Some(0)] {
             let mut placement = Placement { most_whole_forks, ..Placement::default() };
@@ -229,7 +265,7 @@ mod tests {
                 assert!(after.starts_with(&before));
                 assert_eq!(BTreeSet::from_iter(&after).len(), after.len());
 
-                table.extend(placement.unlisted.drain(..));
+                table.extend(placement.take_unlisted());
                 let mut started = Placement::default();
                 let owned = table.iter().filter_map(|(&unit, used)| match *used {
                     Use::Pages(_, index) => Some((u64::from(index) * unit.grain().blocks(), unit)),
