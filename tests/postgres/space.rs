@@ -12,6 +12,7 @@ use crate::releases::site_of;
 use crate::site::{Site, fails, ok, run};
 
 const MIB: u64 = 1 << 20;
+const CELL: u64 = 32 << 10;
 const NEXT_SEGMENT: &str = "SELECT pg_current_xact_id(); SELECT pg_switch_wal();";
 
 /// A table of about 10 MiB.
@@ -63,7 +64,11 @@ fn vacuum_truncate_and_drops_give_space_back_and_it_reads_as_zeros() {
 
     site.sql("DROP TABLE t");
     await_used(&site, "DROP TABLE", empty);
-    let size: u64 = site.sql("SELECT pg_database_size('db')").parse().unwrap();
+    let forks =
+        site.sh(&format!("find data-{FIRST}/pg_tblspc -type f -name '[0-9]*' -printf '%s '"));
+    // Each has whole cells at least, and whole extents past its first MiB.
+    let units = |bytes: u64| bytes.next_multiple_of(if bytes > MIB { MIB } else { CELL });
+    let size: u64 = forks.split(' ').map(|it| units(it.parse().unwrap())).sum();
     ok(&mut site.psql(FIRST, "postgres", "DROP DATABASE db; DROP TABLESPACE volume"));
     await_used(&site, "DROP DATABASE", empty - size);
 }
