@@ -8,6 +8,7 @@
 mod common;
 
 mod backups;
+mod branches;
 mod checkpoints;
 mod conversions;
 mod copies;

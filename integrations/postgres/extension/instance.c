@@ -210,6 +210,13 @@ const VolumeInstance onecopy_instance = {
 	.wal_agrees = wal_agrees,
 	.first_lost_wal = first_lost_wal,
 	.report_overwritten = report_overwritten,
+	.demand_branch = demand_branch,
+	.prepare_branch = prepare_branch,
+	.put_off = put_off,
+	.is_put_off = is_put_off,
+	.note_archived = note_archived,
+	.bars_subscriptions = bars_subscriptions,
+	.drop_buffers = drop_buffers,
 	.end_recovery = drop_deleted_orphans,
 	.drop_database = drop_database,
 };

@@ -18,6 +18,7 @@ typedef struct { Fork fork; uint32 block; } PageId;
 typedef struct { const void *start; size_t length; } Bytes;
 typedef struct { uint32 timeline; uint64 start, end; } WalRange;
 typedef struct { bool archives, summarizes, is_read_only; uint64 least, most_for_slots, most_recycled, buffers; } Retention;
+typedef struct { uint32 parent, least; uint64 end; } Branch;
 typedef enum { SCOPE_SLOTS, SCOPE_FILES, SCOPE_ALL } Scope;
 /* NULL, or a message that lasts until the next failure. */
 typedef const char *Failure;
@@ -27,6 +28,7 @@ extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
 							 bool (*gives_up) (void), bool *is_refused);
 extern bool onecopy_is_gone(Agent *);
 extern Failure onecopy_last_words(Agent *);
+extern Branch onecopy_branch(Agent *);
 extern void onecopy_stop(Agent **);
 extern bool onecopy_lease_is_live(Agent *);
 extern Failure onecopy_read(Agent *, PageId first, void **pages, uint32 count,
@@ -81,6 +83,22 @@ extern void check(int elevel, Failure);
 extern List *drop_orphaned_databases(bool (*is_chosen) (const char *path));
 extern List *drop_orphaned_relations(bool (*is_chosen) (const char *path));
 
+/* archive.c */
+#define STAND_IN "abandoned when its onecopy volume went back"
+
+extern void mark_due_files(void);
+extern bool put_off(const char *name);
+extern bool is_put_off(const char *name);
+extern void note_archived(void);
+
+/* branch.c */
+extern TimeLineID demand_branch(void);
+extern void prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end);
+extern bool bars_subscriptions(void);
+
+/* smgr.c */
+extern void drop_buffers(SMgrRelation *, int count);
+
 /* deleted.c */
 extern void drop_deleted_orphans(void);
 
@@ -89,6 +107,8 @@ extern void set_up_settings(void);
 extern const char *cluster_path(void);
 extern const char *volume_name(void);
 extern char *read_settings(void);
+extern const char *altered_setting(const char *name);
+extern void append_setting(const char *path, const char *name, const char *value);
 
 /* wal.c */
 extern void set_up_wal(void);

@@ -48,20 +48,37 @@ replacement(const ConfigVariable *host, const char *name, const char *setting)
 		MemoryContextStrdup(TopMemoryContext, value) : NULL;
 }
 
+void
+append_setting(const char *path, const char *name, const char *value)
+{
+	FILE	   *file = AllocateFile(path, "a");
+
+	if (!file || fprintf(file, "\n%s = '%s'\n", name, escape_single_quotes_ascii(value)) < 0 ||
+		fflush(file) != 0 || pg_fsync(fileno(file)) != 0 || FreeFile(file) != 0)
+		ereport(FATAL, errcode_for_file_access(), errmsg("could not write \"%s\": %m", path));
+}
+
 /* `rebuild` cannot read settings that include a file which this host has yet to get. */
 static void
 note_replaced(const char *name, const char *setting)
 {
 	ConfigVariable *host = parse(HOST_FILE, DEBUG1);
 	char	   *key = psprintf("%s_in_place_of", name);
-	FILE	   *file;
 
-	if (!find(host, name) || find(host, key))
-		return;
-	if (!(file = AllocateFile(HOST_FILE, "a")) ||
-		fprintf(file, "%s = '%s'\n", key, escape_single_quotes_ascii(setting)) < 0 ||
-		fflush(file) != 0 || pg_fsync(fileno(file)) != 0 || FreeFile(file) != 0)
-		ereport(FATAL, errcode_for_file_access(), errmsg("could not write \"%s\": %m", HOST_FILE));
+	if (find(host, name) && !find(host, key))
+		append_setting(HOST_FILE, key, setting);
+}
+
+/* What ALTER SYSTEM's file says now, or NULL. */
+const char *
+altered_setting(const char *name)
+{
+	const char *value = NULL;
+
+	for (ConfigVariable *item = parse(PG_AUTOCONF_FILENAME, DEBUG1); item; item = item->next)
+		if (item->name && pg_strcasecmp(item->name, name) == 0)
+			value = item->value;
+	return value;
 }
 
 const char *

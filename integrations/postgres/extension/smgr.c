@@ -5,9 +5,12 @@
  */
 #include "postgres.h"
 
+#include "access/xlog.h"
+#include "access/xlog_internal.h"
 #include "miscadmin.h"
 #include "storage/bufmgr.h"
 #include "storage/md.h"
+#include "utils/resowner.h"
 
 #include "onecopy.h"
 
@@ -83,6 +86,43 @@ volume_truncate(SMgrRelation rel, ForkNumber fork, BlockNumber old_size, BlockNu
 	mdtruncate(rel, fork, old_size, size);
 	if (size < old_size)
 		resize(rel->smgr_rlocator.locator, fork, size, size);
+}
+
+/* Whether a checkpoint could end from which recovery would replay WAL that exists already. */
+static bool
+may_checkpoint_earlier_wal(void)
+{
+	XLogRecPtr	completed;
+	TimeLineID	timeline;
+
+	GetOldestRestartPoint(&completed, &timeline);
+	return RecoveryInProgress() || GetRedoRecPtr() != completed;
+}
+
+/*
+ * Such a checkpoint may end without the dropped pages, and before their files go.  Without
+ * full pages, recovery would then change pages that are too old.  So they are written first.
+ */
+void
+drop_buffers(SMgrRelation *rels, int count)
+{
+	ResourceOwner owner = CurrentResourceOwner;
+	ResourceOwner pins;
+	SMgrRelation *shared;
+	int			shared_count = 0;
+
+	if (!XLogMayLackFullPages() || !may_checkpoint_earlier_wal())
+		return;
+	shared = palloc_array(SMgrRelation, count);
+	for (int i = 0; i < count; i++)
+		if (!SmgrIsTemp(rels[i]))
+			shared[shared_count++] = rels[i];
+	/* A transaction that ends can pin no buffer with its own. */
+	CurrentResourceOwner = pins = ResourceOwnerCreate(NULL, "onecopy dropped pages");
+	FlushRelationsAllBuffers(shared, shared_count);
+	CurrentResourceOwner = owner;
+	ResourceOwnerDelete(pins);
+	pfree(shared);
 }
 
 static void

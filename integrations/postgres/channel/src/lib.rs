@@ -7,6 +7,7 @@
 //!   PostgreSQL then restarts them all with a new channel.
 //! - Either side spins for a bounded time before it sleeps, and only while cores are spare.
 
+mod branch;
 mod census;
 mod changes;
 mod confirmed;
@@ -18,6 +19,7 @@ mod memory;
 mod sleepers;
 mod wal;
 
+pub use branch::{Branch, OwedBranch};
 pub use changes::Changes;
 pub use confirmed::Confirmed;
 pub use counters::{Counter, Counters};

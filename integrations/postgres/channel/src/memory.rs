@@ -19,7 +19,7 @@ use rustix::thread::futex;
 use crate::census::Census;
 use crate::last_words::LastWords;
 use crate::sleepers::Sleepers;
-use crate::{Changes, Confirmed, Counters, Letter, Reply, Request, Wal};
+use crate::{Changes, Confirmed, Counters, Letter, OwedBranch, Reply, Request, Wal};
 
 /// Reads, writes, hints and other requests each have a pool of this many slots. So whatever a
 /// stalled shard holds up, it leaves room for the other kinds.
@@ -62,6 +62,7 @@ struct Shared {
     changes: Changes,
     confirmed: Confirmed,
     last_words: LastWords,
+    branch: OwedBranch,
     /// The index plus one of the slot that was posted last, or zero. A post is one atomic step, so
     /// a process that loses its core holds up no other's letters.
     newest: OwnLine<AtomicU32>,
@@ -151,6 +152,11 @@ impl Channel {
     /// Why the agent has ended.
     pub fn last_words(&self) -> &LastWords {
         &self.shared().last_words
+    }
+
+    /// The timeline that recovery must begin.
+    pub fn branch(&self) -> &OwedBranch {
+        &self.shared().branch
     }
 
     /// What local files may be believed to say.

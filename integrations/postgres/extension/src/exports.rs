@@ -7,7 +7,7 @@ use std::os::unix::ffi::OsStrExt;
 use std::{ptr, slice};
 
 use onecopy_os::clock;
-use onecopy_postgres_channel::{Counter, Fork, PageId, Request, Retention, Scope, Wal};
+use onecopy_postgres_channel::{Branch, Counter, Fork, PageId, Request, Retention, Scope, Wal};
 use onecopy_wire::Block;
 
 use crate::agent::{Agent, GivesUp};
@@ -85,6 +85,11 @@ extern "C" fn onecopy_is_gone(agent: &Agent) -> bool {
 #[unsafe(no_mangle)]
 extern "C" fn onecopy_last_words(agent: &Agent) -> Failure {
     report(agent.channel.last_words().get().map_or(Ok(()), Err))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn onecopy_branch(agent: &Agent) -> Branch {
+    agent.channel.branch().get()
 }
 
 #[unsafe(no_mangle)]

@@ -17,7 +17,7 @@ use super::head::Label;
 use super::layout::{CONTROL, children};
 use super::marks::{self, Outside};
 use super::room;
-use super::run::{self, Progress, Run};
+use super::run::{self, Origin, Progress, Run};
 use super::settings::{point_at, setting};
 use super::skeleton::Skeleton;
 use crate::attachment::{self, Occupied};
@@ -37,12 +37,15 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path, role: Option<Role>)
             (attach(&file, name, Access::Inspect)?, Control::new(&file).map()?.version);
         copy::give_new_identity(&mut Blocks::new(&volume, &Space::open(&volume, version)?)?)?;
         volume.close();
-        for path in children("")? {
-            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).context(path)?;
-        }
+        empty_directory()?;
         rebuild_as(cluster, &file, name, directory, Some(Role::Original))?;
     }
     Ok(())
+}
+
+fn empty_directory() -> Result<()> {
+    let remove = |path: &String| fs::remove_file(path).or_else(|_| fs::remove_dir_all(path));
+    children("")?.into_iter().try_for_each(|path| remove(&path).context(path))
 }
 
 /// It leaves the WAL to the first start.
@@ -62,14 +65,10 @@ fn rebuild_as(
     let volume = attach(file, name, Access::Inspect)?;
     let Label::Head(head, _) = Label::read(&volume)? else { bail!(NO_INSTANCE) };
     let mut blocks = Blocks::new(&volume, &Space::open(&volume, map.version)?)?;
-    let skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
-    let role = Kinship::of(file, &map, &about, skeleton.home).choose(role)?;
+    let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
+    let kinship = Kinship::of(file, &map, &about, &skeleton);
     env::set_current_dir(directory)?;
     let _lock = run::lock()?;
-    // The old host must not take the volume back after a crash. While the disks are full, none can.
-    if let Err(error) = marks::write(&volume).map_err(room::note_if_full) {
-        ensure!(room::is_lacking(), error);
-    }
     let draft = Run::draft((file.id, about.id), map.volumes.rollbacks(about.id));
     // It has no WAL of another run, so the first start keeps what is brought to it.
     let (instance, runs, ids) = (head.instance, head.runs, vec![head.wal.run]);
@@ -77,11 +76,27 @@ fn rebuild_as(
     let losses = super::losses::check(file, None)?;
     // It comes first, so that half a directory is never taken for one with pages of its own.
     run.save(&losses)?;
+    skeleton.forget_discarded_segments(&mut blocks, &head)?;
     super::make_directory(&mut blocks, &head, &skeleton, &mut run)?;
-    super::write_control(&head)?;
-    run.save_with(&Progress { builder: Some(volume.id()), ..Progress::at_start(&losses) })?;
+    let role = match kinship.choose(role, &skeleton) {
+        Ok(role) => role,
+        Err(refusal) => {
+            volume.close();
+            return empty_directory().and(Err(refusal));
+        }
+    };
+    // The old host must not take the volume back after a crash. While the disks are full, none can.
+    if let Err(error) = marks::write(&volume).map_err(room::note_if_full) {
+        ensure!(room::is_lacking(), error);
+    }
     role.set_up(name)?;
     point_at(cluster, file, name)?;
+    // An earlier release's skeleton does not say how many rollbacks its instance has seen.
+    let has_gone_back = kinship != Kinship::Own || skeleton.lineage.is_none() && run.rollbacks > 0;
+    run.origin = Origin { has_gone_back, is_separating: role == Role::Separate };
+    run.save_with(&Progress { builder: Some(volume.id()), ..Progress::at_start(&losses) })?;
+    // It comes last, as PostgreSQL could then start, and must not without its role.
+    super::write_control(&head)?;
     rustix::fs::syncfs(File::open(".")?)?;
     volume.close();
     Ok(role)

@@ -9,25 +9,27 @@ use anyhow::{Context, Result, bail, ensure};
 use onecopy_client::ClusterFile;
 use onecopy_os::random;
 use onecopy_wire::map::{ClusterMap, Volume};
-use onecopy_wire::{ClusterId, VolumeId};
 
+use super::REBUILD;
 use super::blocks::Blocks;
 use super::head::Label;
 use super::layout::{Kind, SLOTS, WAL, children, kind, unless_missing};
-use super::settings::{postgres, set, setting};
+use super::run::Run;
+use super::settings::{include_others, postgres, set, setting};
 use super::skeleton::{Occasion, Skeleton};
 use super::wal::{self, Segments};
 
 /// The settings by which it could act for the original, each with its harmless value.
-const HARMLESS: [(&str, &str); 7] = [
+const HARMLESS: [(&str, &str); 6] = [
     ("archive_mode", "off"),
     ("archive_cleanup_command", ""),
     ("recovery_end_command", ""),
     ("primary_conninfo", ""),
     ("primary_slot_name", ""),
     ("sync_replication_slots", "off"),
-    ("max_logical_replication_workers", "0"),
 ];
+/// An instance that takes the original's place turns them off by itself, if it has any.
+const NO_SUBSCRIPTIONS: (&str, &str) = ("max_logical_replication_workers", "0");
 /// These name the original's archive and standbys.
 const EMPTY_IF_SEPARATE: [&str; 5] = [
     "archive_command",
@@ -38,6 +40,8 @@ const EMPTY_IF_SEPARATE: [&str; 5] = [
 ];
 /// Where a segment's first page has the system's identifier.
 const IDENTIFIER: u64 = 24;
+/// It is in the environment of the PostgreSQL that [`recover`] runs, and so of its agent.
+const SEPARATING: &str = "ONECOPY_SEPARATING";
 
 #[derive(PartialEq, Eq)]
 pub enum Role {
@@ -53,24 +57,29 @@ pub enum Role {
 }
 
 /// How a volume relates to the one on which its instance last ran.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Kinship {
     Own,
+    /// It was that one's replica, and its promotion has said that it takes over.
+    Promoted,
     Clone,
+    /// A `rebuild` that was to make it a separate instance was cut short.
+    HalfSeparate,
     /// It was imported or flattened, and the original is in this cluster, and attached.
     BesideOriginal,
+    /// Nothing tells whether the original still runs.
     Restored,
 }
 
 impl Kinship {
-    pub fn of(
-        file: &ClusterFile,
-        map: &ClusterMap,
-        volume: &Volume,
-        home: Option<(ClusterId, VolumeId)>,
-    ) -> Self {
+    pub fn of(file: &ClusterFile, map: &ClusterMap, volume: &Volume, skeleton: &Skeleton) -> Self {
         let is_attached = |id| map.volumes.attachment(id).is_some();
-        match home {
+        let source = map.volumes.pairing(volume.id).map(|it| (it.cluster, it.volume));
+        match skeleton.home {
+            _ if skeleton.lineage.is_some_and(|it| it.is_separating) => Self::HalfSeparate,
             Some(home) if home == (file.id, volume.id) => Self::Own,
+            Some(home) if Some(home) == source => Self::Promoted,
+            _ if source.is_some() => Self::Restored,
             _ if map.volumes.clones.0.contains_key(&volume.id) => Self::Clone,
             Some((cluster, id)) if cluster == file.id && is_attached(id) => Self::BesideOriginal,
             None if volume.attachment.is_some() => Self::Own,
@@ -78,14 +87,24 @@ impl Kinship {
         }
     }
 
-    pub fn choose(self, asked: Option<Role>) -> Result<Role> {
+    /// Call it once the working directory has the skeleton's settings.
+    pub fn choose(self, asked: Option<Role>, skeleton: &Skeleton) -> Result<Role> {
         Ok(match (self, asked) {
             (Self::Own, Some(Role::Standby { .. } | Role::Separate)) => bail!(
                 "an instance has run on it, so it is no fresh copy; clone or import a snapshot, \
                  and name that volume"
             ),
+            (Self::HalfSeparate, Some(Role::Standby { .. } | Role::Original)) => bail!(
+                "it was being made a separate instance; finish that with --separate, or make \
+                 another copy"
+            ),
             (_, Some(role)) => role,
-            (Self::Own | Self::Restored, None) => Role::Original,
+            (Self::Restored, None) if may_act_for_original(skeleton)? => bail!(
+                "its instance last ran on another volume, and may write to that one's archive or \
+                 use its slots. For a drill or a test, add --separate. If the original is gone for \
+                 good, add --as-original"
+            ),
+            (Self::Own | Self::Promoted | Self::Restored, None) => Role::Original,
             (Self::BesideOriginal, None) => {
                 println!(
                     "The original's volume is still attached, so this copy will not act for it. \
@@ -93,9 +112,32 @@ impl Kinship {
                 );
                 Role::Harmless
             }
-            (Self::Clone, None) => Role::Separate,
+            (Self::Clone | Self::HalfSeparate, None) => Role::Separate,
         })
     }
+}
+
+/// Settings that this host cannot read count as harmful.
+fn may_act_for_original(skeleton: &Skeleton) -> Result<bool> {
+    for (name, harmless) in HARMLESS {
+        if setting(name)?.is_none_or(|it| it != harmless) {
+            return Ok(true);
+        }
+    }
+    // Its command line may have turned archiving on.
+    let has_archived = skeleton.paths().any(|it| it.ends_with(".done") || it.ends_with(".ready"));
+    let files = Vec::from_iter(skeleton.paths().filter(|it| kind(it) == Kind::Settings));
+    Ok(has_archived || include_others(&files)?)
+}
+
+/// Refuses a start that would run a separate instance under the original's identifier.
+pub fn check_is_finished(skeleton: &Skeleton, run: &Run) -> Result<()> {
+    let is_half = run.origin.is_separating || skeleton.lineage.is_some_and(|it| it.is_separating);
+    ensure!(
+        !is_half || env::var_os(SEPARATING).is_some(),
+        "it has not yet become a separate instance; empty the directory, and run {REBUILD} again"
+    );
+    Ok(())
 }
 
 impl Role {
@@ -105,10 +147,8 @@ impl Role {
             return Ok(());
         }
         let mut settings = Vec::from(HARMLESS);
-        // A primary knows its synchronous standbys by this name.
-        if setting("cluster_name")?.is_none_or(|it| !it.is_empty()) {
-            settings.push(("cluster_name", name));
-        }
+        // A primary knows its synchronous standbys by that name.
+        settings.extend([NO_SUBSCRIPTIONS, ("cluster_name", name)]);
         match self {
             Self::Original | Self::Harmless => {}
             Self::Standby { primary, slot } => {
@@ -117,14 +157,12 @@ impl Role {
             }
             Self::Separate => settings.extend(EMPTY_IF_SEPARATE.into_iter().zip(iter::repeat(""))),
         }
+        // Even one that is harmless now may not be so once this host has all included files.
         for (name, value) in settings {
-            if setting(name)?.is_none_or(|it| it != value) {
-                set(name, value)?;
-                // It may have a password.
-                let shown =
-                    if name == "primary_conninfo" && !value.is_empty() { "..." } else { value };
-                println!("postgresql.auto.conf now has {name} = '{shown}'");
-            }
+            set(name, value)?;
+            // It may have a password.
+            let shown = if name == "primary_conninfo" && !value.is_empty() { "..." } else { value };
+            println!("postgresql.auto.conf now has {name} = '{shown}'");
         }
         if *self != Self::Harmless {
             children(SLOTS)?.iter().try_for_each(fs::remove_dir_all)?;
@@ -141,10 +179,9 @@ impl Role {
 
 /// Brings the working directory's instance to a clean stop, with no network and no background process.
 pub fn recover() -> Result<()> {
-    let directory = format!("--data_directory={}", env::current_dir()?.display());
     // This host may have less memory than the original's.
-    let small = ["--shared_buffers=128MB", "--huge_pages=off"];
-    let output = postgres(&["--single", "-D", ".", &directory, small[0], small[1], "template0"])?;
+    let small = ["--single", "--shared_buffers=128MB", "--huge_pages=off"];
+    let output = postgres(&small, &["template0"], &[(SEPARATING, "1")])?;
     let log = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "PostgreSQL could not recover the copy:\n{}", log.trim());
     Ok(())
@@ -179,6 +216,7 @@ pub fn give_new_identity(blocks: &mut Blocks) -> Result<()> {
     }
     head.set_identifier(identifier);
     head.instance = random::number();
+    skeleton.lineage.iter_mut().for_each(|it| it.is_separating = false);
     head.wal = wal::start_afresh(blocks, &head.wal, random::number())?;
     head.skeleton = skeleton.save(blocks, Occasion::Conversion(segments))?;
     head.write(blocks)

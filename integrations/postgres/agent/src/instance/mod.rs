@@ -7,6 +7,7 @@
 //! - A start uses nothing of the directory but edits to its settings and, if it had the latest run,
 //!   its WAL and the slots that were put in it after a clean stop.
 //! - The skeleton takes only the changes that are in the [register], and no file gives a relation's size.
+//! - A volume that has gone back begins a new timeline, which its [lineage] demands until it has.
 //! - A directory that is refused has not attached the volume, as far as that can be told from outside.
 
 mod blocks;
@@ -17,6 +18,7 @@ mod copy;
 mod deleted;
 mod head;
 mod layout;
+mod lineage;
 mod losses;
 mod marks;
 mod register;
@@ -46,6 +48,7 @@ pub use commands::{move_onto, rebuild};
 pub use copy::Role;
 use deleted::Deleted;
 use head::{Head, Label};
+use lineage::Lineage;
 use losses::Losses;
 use register::Register;
 use run::{Progress, Run};
@@ -87,7 +90,8 @@ impl Instance {
         let volume = attachment::open(file, name, claim.access(), channel.buffers().len())?;
         // The volume tells only of the losses that come after it was opened.
         let losses = losses::check(file, Some(&claim.losses))?;
-        claim::check_rollbacks(&Control::new(file).map()?, &claim.run)?;
+        let map = Control::new(file).map()?;
+        claim::check_rollbacks(&map, &claim.run)?;
         let space = Space::open(&volume, claim.version)?;
         let mut blocks = Blocks::new(&volume, &space)?;
         let ((mut head, lists), is_rebuilt) = (take_head(&mut blocks, &claim)?, claim.is_rebuilt());
@@ -97,7 +101,9 @@ impl Instance {
         }
 
         let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
+        copy::check_is_finished(&skeleton, &run)?;
         space.require_writes(&skeleton.list_writes(lists))?;
+        skeleton.forget_discarded_segments(&mut blocks, &head)?;
         let ran_last = run.ids.contains(&head.wal.run);
         let deleted = if ran_last { Deleted::find(&skeleton) } else { Deleted::default() };
         let histories = deleted::read_histories()?;
@@ -108,7 +114,7 @@ impl Instance {
             deleted.drop_slots()?;
         }
         if room::is_lacking() {
-            room::make(&mut blocks, &head, &skeleton, retention)?;
+            room::make(&mut blocks, &head, &mut skeleton, retention, claim.version)?;
         }
         convert::Stamp::retire(&volume)?;
         space.reset(&skeleton.lengths())?;
@@ -124,6 +130,9 @@ impl Instance {
         deleted.redo_edits_of_histories(&head, if kept.saw_stop { &histories } else { &[] })?;
         let seals = Arc::new(log.seals);
         let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
+        let wal_end = (log.found.0, log.found.1.end);
+        let lineage = Lineage::next(&skeleton, &head, &run, (&map, &losses), wal_end);
+        channel.branch().set(lineage.owed(&head));
         channel.wal().set_found(log.found.0, log.found.1);
         channel.wal().backlog.raise(log.backlog.end());
         begin_run(&blocks, &mut head, &mut run, &losses, log.anchor)?;
@@ -133,7 +142,7 @@ impl Instance {
         let chunks = Arc::new(log.chunks);
         let shipper =
             Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), seals, &head.wal);
-        skeleton.home = Some(run.volume);
+        (skeleton.home, skeleton.lineage) = (Some(run.volume), Some(lineage));
         let mut saver = Saver {
             channel,
             blocks,

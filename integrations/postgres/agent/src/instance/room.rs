@@ -13,6 +13,7 @@ use std::path::Path;
 use anyhow::{Error, Result};
 use onecopy_client::{BLOCK_SIZE, EngineVolume, Failure};
 use onecopy_postgres_channel::Retention;
+use onecopy_wire::version::ClusterVersion;
 
 use super::blocks::Blocks;
 use super::head::Head;
@@ -26,6 +27,8 @@ const WAY_ON: &str = "no room; if a slot keeps WAL, delete its directory in pg_r
                       `-c default_transaction_read_only=on`";
 /// For the writes that were under way, their WAL, and the statements that free space.
 const SLACK: u64 = 64 << 20;
+/// Earlier versions may go back to a release that takes a discarded file of the skeleton for damage.
+const FIRST_TO_DISCARD_MOVED: ClusterVersion = ClusterVersion(8);
 
 /// Leaves the note if that is what the error is about, and then adds the way on.
 pub fn note_if_full(error: Error) -> Error {
@@ -61,7 +64,13 @@ pub fn reserve(volume: &EngineVolume, keeps: Retention) -> usize {
 }
 
 /// Call it once the working directory has been made, with the slots that are to stay.
-pub fn make(blocks: &mut Blocks, head: &Head, skeleton: &Skeleton, keeps: Retention) -> Result<()> {
+pub fn make(
+    blocks: &mut Blocks,
+    head: &Head,
+    skeleton: &mut Skeleton,
+    keeps: Retention,
+    version: ClusterVersion,
+) -> Result<()> {
     let mut wanted = head.redo().saturating_sub(keeps.least);
     for path in children(SLOTS)? {
         let Ok(bytes) = fs::read(format!("{path}/state")) else { continue };
@@ -75,6 +84,15 @@ pub fn make(blocks: &mut Blocks, head: &Head, skeleton: &Skeleton, keeps: Retent
     crate::log("the servers' disks were full, so WAL that nothing keeps is discarded");
     let reserve = reserve(&blocks.volume, keeps);
     wal::discard_before(blocks, head, skeleton, keeps.archives, wanted, reserve)?;
+    // PostgreSQL takes each file for whole, and its summarizer would start from the oldest.
+    let (segments, needed) =
+        (head.wal.segments, wal::first_needed(head, skeleton, keeps.archives, wanted));
+    let old = skeleton.segments().filter(|it| segments.start(it) < needed).map(String::from);
+    let mut old = Vec::from_iter(old);
+    if version < FIRST_TO_DISCARD_MOVED {
+        old.retain(|path| skeleton.moved_segments().all(|it| it != path));
+    }
+    skeleton.discard_segments(blocks, &old)?;
     if keeps.is_read_only {
         // Recovery writes those pages anew, perhaps before a sweep has freed their old places.
         blocks.space.discard_beyond(&skeleton.lengths())?;

@@ -44,16 +44,28 @@ pub struct Run {
     /// How often the volume had been rolled back when the directory first had it. Since version 7.
     #[serde(skip)]
     pub rollbacks: u64,
+    #[serde(skip)]
+    pub origin: Origin,
     /// Whether the volume has taken the directory's place.
     #[serde(skip)]
     pub is_converted: bool,
 }
 
-/// A further field of the file. 0.5.0 passes over it, and does not write it.
+/// What `rebuild` has found or begun. It counts until the skeleton has taken it over.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Origin {
+    /// The instance last ran on another volume, or perhaps before a rollback of this one.
+    pub has_gone_back: bool,
+    pub is_separating: bool,
+}
+
+/// Further fields of the file. 0.5.0 passes over them, and writes none.
 #[derive(Default, Deserialize)]
 #[serde(default)]
 struct History {
     rollbacks: u64,
+    /// 0.6.0 writes none.
+    origin: Origin,
 }
 
 /// The file's further fields. 0.4.0 passes over them, and writes none.
@@ -86,6 +98,7 @@ impl Run {
             mark: None,
             settings,
             rollbacks,
+            origin: Origin::default(),
             is_converted: false,
         }
     }
@@ -98,8 +111,10 @@ impl Run {
                     || format!("{name} is damaged; make a new directory with {}", super::REBUILD);
                 let run = serde_json::from_slice(&text).with_context(damaged)?;
                 let progress = serde_json::from_slice(&text).with_context(damaged)?;
-                let History { rollbacks } = serde_json::from_slice(&text).with_context(damaged)?;
-                return Ok(Some((Self { is_converted: name == FILE, rollbacks, ..run }, progress)));
+                let History { rollbacks, origin } =
+                    serde_json::from_slice(&text).with_context(damaged)?;
+                let run = Self { is_converted: name == FILE, rollbacks, origin, ..run };
+                return Ok(Some((run, progress)));
             }
         }
         Ok(None)
@@ -114,6 +129,7 @@ impl Run {
         let mut fields = serde_json::to_value(self).expect("it has a JSON form");
         (fields["redo"], fields["losses"]) = (json!(redo), json!(losses));
         (fields["builder"], fields["rollbacks"]) = (json!(builder), json!(self.rollbacks));
+        fields["origin"] = json!(self.origin);
         replace(name, format!("{fields:#}\n").as_bytes()).context(name)?;
         if self.is_converted {
             unless_missing(fs::remove_file(DRAFT)).context(DRAFT)?;

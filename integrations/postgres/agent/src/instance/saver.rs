@@ -13,7 +13,7 @@ use onecopy_postgres_channel::{Channel, Reply, Request, Scope, Slot};
 use super::blocks::Blocks;
 use super::head::Head;
 use super::register::Register;
-use super::run::{Progress, Run};
+use super::run::{Origin, Progress, Run};
 use super::skeleton::{Occasion, Skeleton};
 use super::wal::{Backlog, Chunks};
 use crate::attachment::check_no_loss;
@@ -103,7 +103,11 @@ impl Saver {
         let has_freed = self.chunks.trim(&self.blocks, self.head.wal.first, self.most_recycled);
         self.register.seals.trim(oldest);
         self.save_run(
-            Run { settings: self.skeleton.settings(), ..self.run.clone() },
+            Run {
+                settings: self.skeleton.settings(),
+                origin: Origin::default(),
+                ..self.run.clone()
+            },
             self.progress.clone(),
         );
         Ok(has_freed)

@@ -1,7 +1,7 @@
 //! Reads and adds to the working directory's settings.
 
 use std::env;
-use std::fs::File;
+use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output};
@@ -44,16 +44,41 @@ pub fn point_at(cluster: &Path, file: &ClusterFile, name: &str) -> Result<()> {
     Ok(())
 }
 
-/// Runs the PostgreSQL beside this program.
-pub fn postgres(arguments: &[&str]) -> Result<Output> {
+/// Runs the PostgreSQL beside this program in the working directory, whichever the settings name.
+pub fn postgres(arguments: &[&str], last: &[&str], variables: &[(&str, &str)]) -> Result<Output> {
     let postgres = env::current_exe()?.with_file_name("postgres");
-    let output = Command::new(&postgres).args(arguments).output();
+    let directory = format!("--data_directory={}", env::current_dir()?.display());
+    let mut command = Command::new(&postgres);
+    command.args(arguments).args(["-D", ".", &directory]).args(last);
+    let output = command.envs(variables.iter().copied()).output();
     output.with_context(|| format!("cannot run {postgres:?}"))
+}
+
+/// Whether these files of settings include one that is not among them, and so is each host's own.
+pub fn include_others(paths: &[&str]) -> Result<bool> {
+    for path in paths {
+        let text = fs::read(path).with_context(|| format!("cannot read {path}"))?;
+        let directory = Path::new(path).parent().expect("it is a file");
+        let is_stored =
+            |included| paths.iter().any(|it| Path::new(it).starts_with(directory.join(included)));
+        let text = String::from_utf8_lossy(&text);
+        if !text.lines().filter_map(included).all(is_stored) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The path that a line of settings includes.
+fn included(line: &str) -> Option<&str> {
+    let words = line.split([' ', '\t', '=', '\'']).filter(|it| !it.is_empty());
+    let mut words = words.map(|it| it.trim_start_matches("./"));
+    words.next().filter(|it| it.to_lowercase().starts_with("include")).and(words.next())
 }
 
 /// Asks PostgreSQL about the working directory.
 pub fn setting(name: &str) -> Result<Option<String>> {
-    let output = postgres(&["-D", ".", "-C", name])?;
+    let output = postgres(&["-C", name], &[], &[])?;
     Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().into()))
 }
 

@@ -126,7 +126,7 @@ impl Space {
     }
 
     /// The same for these blocks of a fork, which keeps them.
-    pub fn discard_pages(&self, fork: Fork, blocks: Range<u32>) -> Result<()> {
+    pub fn discard_pages(&self, fork: Fork, blocks: impl Iterator<Item = u32>) -> Result<()> {
         self.discard_each(blocks.map(|block| PageId { fork, block }))
     }
 

@@ -3,6 +3,7 @@
 //! It is read file by file while PostgreSQL runs, as a base backup is, and recovery makes it whole.
 //! A new one overwrites nothing of the last, and shares the files that have not changed.
 
+mod discard;
 mod restore;
 mod scan;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::blocks::{Area, Blocks};
 use super::layout::{BULK, Kind, SLOTS, SNAPSHOTS, inside, kind};
+use super::lineage::Lineage;
 use super::register::Register;
 use super::wal::Segments;
 use crate::space::Writes;
@@ -134,10 +136,13 @@ pub struct Skeleton {
     root: Root,
     bulk: Listing,
     seen: Seen,
+    /// The blocks of files that it no longer lists, though the one on the volume does.
+    forgotten: roaring::RoaringBitmap,
     /// What followed the root when it was loaded. 0.4.0 passes over it, and writes none.
     list_writes: Writes,
     /// The volume on which the instance last ran. A copy of that has another id. 0.5.0 writes none.
     pub home: Option<(ClusterId, VolumeId)>,
+    pub lineage: Option<Lineage>,
 }
 
 impl Skeleton {
@@ -146,10 +151,11 @@ impl Skeleton {
         let root = anchor.digest.unpad(blocks.read_fork(fork, 0..anchor.digest.blocks())?)?;
         let (root, rest) = postcard::take_from_bytes::<Root>(&root).context(DAMAGED)?;
         let (of_extents, rest) = take_trailer(rest)?;
-        let ((of_cells, home), _) = take_trailer(rest)?;
+        let ((of_cells, home), rest) = take_trailer(rest)?;
+        let (lineage, _) = take_trailer(rest)?;
         let list_writes = Writes { of_extents, of_cells };
         let bulk = postcard::from_bytes(&root.bulk.read(blocks)?).context(DAMAGED)?;
-        let this = Self { anchor, root, bulk, list_writes, home, ..Self::default() };
+        let this = Self { anchor, root, bulk, list_writes, home, lineage, ..Self::default() };
         ensure!(this.entries().all(|(path, entry)| entry.may_be_at(path)), DAMAGED);
         Ok(this)
     }
@@ -161,7 +167,8 @@ impl Skeleton {
             Occasion::Running { scope, log_block, .. } => (scope, log_block),
         };
         let is_bulk = |path: &str| path.split('/').next().is_some_and(|it| BULK.contains(&it));
-        let mut scan = Scan::new(blocks, occasion, self.used_blocks(), &mut self.seen)?;
+        let used = self.used_blocks() | std::mem::take(&mut self.forgotten);
+        let mut scan = Scan::new(blocks, occasion, used, &mut self.seen)?;
         if scope == Scope::All {
             self.bulk = scan.list("", is_bulk, &self.bulk)?;
             let listing = postcard::to_stdvec(&self.bulk)?;
@@ -178,7 +185,8 @@ impl Skeleton {
         }
 
         let Writes { of_extents, of_cells } = blocks.space.placement().list_writes.clone();
-        let root = postcard::to_stdvec(&(&self.root, of_extents, of_cells, self.home))?;
+        let root =
+            postcard::to_stdvec(&(&self.root, of_extents, of_cells, self.home, self.lineage))?;
         let digest = Digest::of(&root);
         if digest != self.anchor.digest {
             self.anchor = Anchor { side: !self.anchor.side, digest };

@@ -65,10 +65,10 @@ impl Fetch<'_> {
         if !pieces.is_empty() {
             seals.note_file(timeline, range.start, &bytes[..(end - range.start) as usize]);
         }
-        for gap in lost {
+        if !lost.is_empty() {
             crate::log(format_args!("the volume has lost a part of {path}"));
-            seals.note_lost(timeline, gap);
         }
+        seals.replace_lost(timeline, range.start, lost);
         Ok(end)
     }
 

@@ -41,13 +41,13 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::blocks::Blocks;
-pub use backlog::{Backlog, discard_before};
+pub use backlog::{Backlog, discard_before, first_needed};
 pub use chunks::{CHUNK_BYTES, Chunks};
 pub use gaps::Needs;
 pub use groups::Groups;
 pub use restore::restore;
 pub use seals::Seals;
-pub use segment::Segments;
+pub use segment::{Segments, done_status, ready_status};
 pub use shipper::Shipper;
 
 /// The spare blocks, in the extent of the first table.

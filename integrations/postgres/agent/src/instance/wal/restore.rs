@@ -70,7 +70,7 @@ pub fn restore(
     mend::store_copy(blocks, &chunks, &files.end_log()?)?;
     let found = files.finish(&later, needs)?;
     let anchor = Anchor { run: new_run, run_start: chunks.last(), ..*anchor };
-    let backlog = Backlog::new(anchor, skeleton, skipped, &chunks, redo)?;
+    let backlog = Backlog::new(anchor, skeleton, skipped, &chunks, &seals, redo)?;
     Ok(Restored { chunks, seals, backlog, anchor, found })
 }
 

@@ -48,6 +48,22 @@ impl Seals {
         self.state.lock().lost.push((timeline, range.start - range.start % PAGE..range.end));
     }
 
+    /// Gives the timeline's file that starts at this LSN these gaps, in place of those that it had.
+    pub fn replace_lost(&self, timeline: u32, start: u64, gaps: Vec<Range<u64>>) {
+        let (lost, end) = (&mut self.state.lock().lost, start + self.segments.0);
+        for (_, gap) in Vec::from_iter(lost.extract_if(.., |it| it.0 == timeline)) {
+            let outside = [gap.start..gap.end.min(start), gap.start.max(end)..gap.end];
+            lost.extend(outside.into_iter().filter(|it| !it.is_empty()).map(|it| (timeline, it)));
+        }
+        lost.extend(gaps.into_iter().map(|it| (timeline, it.start - it.start % PAGE..it.end)));
+    }
+
+    /// Whether the timeline's file that starts at this LSN has a gap.
+    pub fn has_lost(&self, timeline: u32, start: u64) -> bool {
+        let overlaps = |gap: &Range<u64>| gap.start < start + self.segments.0 && start < gap.end;
+        self.state.lock().lost.iter().any(|it| it.0 == timeline && overlaps(&it.1))
+    }
+
     /// That of the page with this LSN.
     pub fn get(&self, wal: &Wal, timeline: u32, lsn: u64) -> Seal {
         let (file, index) = self.place(timeline, lsn);

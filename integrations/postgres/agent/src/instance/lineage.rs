@@ -1,0 +1,74 @@
+//! Tells whether the volume has gone back since the instance last ran on it.
+//!
+//! The skeleton says how far the cluster's counts of rollbacks and losses were then. It goes back
+//! with the volume, and the counts do not.
+
+use onecopy_postgres_channel::Branch;
+use onecopy_wire::map::ClusterMap;
+use serde::{Deserialize, Serialize};
+
+use super::head::Head;
+use super::losses::Losses;
+use super::run::Run;
+use super::skeleton::Skeleton;
+
+/// Where the skeleton has no count to go by, the map's may include each start of `volume replicate`.
+const MOST_GUESSED_STEPS: u64 = 64;
+
+/// It follows the skeleton's home. 0.6.0 passes over it, and writes none.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Lineage {
+    rollbacks: u64,
+    /// It rises with each loss that is accepted.
+    losses: u128,
+    /// The fields of the last [`Branch`].
+    branch: (u32, u32, u64),
+    /// `rebuild` has begun to make it a separate instance, but it has the original's identifier.
+    pub is_separating: bool,
+}
+
+impl Lineage {
+    /// That of a run which begins now. The volume's WAL `ends` on this timeline, at this LSN.
+    pub fn next(
+        skeleton: &Skeleton,
+        head: &Head,
+        run: &Run,
+        (map, losses): (&ClusterMap, &Losses),
+        (timeline, end): (u32, u64),
+    ) -> Self {
+        let old = skeleton.lineage.unwrap_or_default();
+        let losses = losses.values().map(|it| u128::from(it.0)).sum();
+        let is_home = skeleton.home == Some(run.volume);
+        // Each time that it went back may have begun a timeline, of which the volume knows nothing.
+        let steps = if is_home && skeleton.lineage.is_some() {
+            run.rollbacks.abs_diff(old.rollbacks) + u64::from(losses > old.losses)
+        } else if run.origin.has_gone_back || skeleton.home.is_some() && !is_home {
+            // A promotion is among the rollbacks, but an import or a clone is not.
+            let is_copy = !is_home && map.volumes.pairing(run.volume.1).is_none();
+            (run.rollbacks + u64::from(is_copy)).clamp(1, MOST_GUESSED_STEPS)
+        } else {
+            0
+        };
+        let mut branch = old.owed(head);
+        if steps > 0 {
+            let parent = timeline.max(head.latest_timeline());
+            branch = Branch { parent, least: parent.max(branch.least) + steps as u32, end };
+        }
+        Self {
+            rollbacks: run.rollbacks,
+            losses,
+            branch: (branch.parent, branch.least, branch.end),
+            is_separating: old.is_separating || run.origin.is_separating,
+        }
+    }
+
+    /// It is owed until `pg_control` names a later timeline, so no crash makes a start forget it.
+    pub fn owed(&self, head: &Head) -> Branch {
+        let (parent, least, end) = self.branch;
+        if head.latest_timeline() > parent {
+            Branch::default()
+        } else {
+            Branch { parent, least, end }
+        }
+    }
+}
