@@ -38,6 +38,15 @@ const EMPTY_IF_SEPARATE: [&str; 5] = [
     "synchronous_standby_names",
     "synchronized_standby_slots",
 ];
+/// A primary ignores those of an earlier recovery, but a standby would stop following at them.
+const NO_TARGET: [(&str, &str); 6] = [
+    ("recovery_target", ""),
+    ("recovery_target_lsn", ""),
+    ("recovery_target_name", ""),
+    ("recovery_target_time", ""),
+    ("recovery_target_xid", ""),
+    ("recovery_target_timeline", "latest"),
+];
 /// Where a segment's first page has the system's identifier.
 const IDENTIFIER: u64 = 24;
 /// It is in the environment of the PostgreSQL that [`recover`] runs, and so of its agent.
@@ -154,6 +163,7 @@ impl Role {
             Self::Standby { primary, slot } => {
                 settings.retain(|it| !it.0.starts_with("primary_"));
                 settings.extend([("primary_conninfo", &**primary), ("primary_slot_name", slot)]);
+                settings.extend(NO_TARGET);
             }
             Self::Separate => settings.extend(EMPTY_IF_SEPARATE.into_iter().zip(iter::repeat(""))),
         }

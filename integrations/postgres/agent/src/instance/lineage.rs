@@ -43,9 +43,12 @@ impl Lineage {
         let steps = if is_home && skeleton.lineage.is_some() {
             run.rollbacks.abs_diff(old.rollbacks) + u64::from(losses > old.losses)
         } else if run.origin.has_gone_back || skeleton.home.is_some() && !is_home {
-            // A promotion is among the rollbacks, but an import or a clone is not.
-            let is_copy = !is_home && map.volumes.pairing(run.volume.1).is_none();
-            (run.rollbacks + u64::from(is_copy)).clamp(1, MOST_GUESSED_STEPS)
+            // The count leaves an import or a clone out, and has a replica's start beside its promotion.
+            let steps = match map.volumes.pairing(run.volume.1) {
+                Some(_) => run.rollbacks.saturating_sub(1),
+                None => run.rollbacks + u64::from(!is_home),
+            };
+            steps.clamp(1, MOST_GUESSED_STEPS)
         } else {
             0
         };
