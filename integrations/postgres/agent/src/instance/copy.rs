@@ -159,6 +159,14 @@ impl Role {
         // A primary knows its synchronous standbys by that name.
         settings.extend([NO_SUBSCRIPTIONS, ("cluster_name", name)]);
         match self {
+            // A primary has no use for those, and its operator may name one to make it a standby.
+            Self::Harmless if !fs::exists("standby.signal")? => {
+                for name in ["primary_conninfo", "primary_slot_name"] {
+                    if setting(name)?.is_some_and(|it| it.is_empty()) {
+                        settings.retain(|it| it.0 != name);
+                    }
+                }
+            }
             Self::Original | Self::Harmless => {}
             Self::Standby { primary, slot } => {
                 settings.retain(|it| !it.0.starts_with("primary_"));
