@@ -165,10 +165,7 @@ impl Writer {
 
     fn append(&mut self, added: &[u8]) -> io::Result<()> {
         // Records must not follow those of a backup that was copied over it, shorter or longer.
-        if !self.ends_as_written()? {
-            self.dir.expect_length(NAME, u64::MAX);
-            return Err(io::Error::other("it was overwritten"));
-        }
+        self.check_end(0)?;
         let (file, end) = (self.file(), self.contents.len() as u64);
         let mut write = || {
             file.write_all_at(added, end).or_else(|cause| {
@@ -186,27 +183,35 @@ impl Writer {
         }
         self.contents.extend_from_slice(added);
         self.length = self.length.max(self.contents.len() as u64);
+        // A copy that came since the first check has left a hole, in a file of the right length.
+        self.check_end(added.len())?;
         self.dir.expect_length(NAME, self.length);
         // The log may have outgrown them, or the disk may have been full at the last try.
         self.dir.fill_spares(NAME, spare_bytes(self.contents.len() as u64));
         Ok(())
     }
 
+    /// Fails unless the file ends as it was written, from a little before its `last` bytes on.
+    fn check_end(&self, last: usize) -> io::Result<()> {
+        if self.ends_as_written(last)? {
+            return Ok(());
+        }
+        self.dir.expect_length(NAME, u64::MAX);
+        Err(io::Error::other("it was overwritten"))
+    }
+
     /// A spare's length says nothing, so the bytes on both sides of its records' end are compared.
-    fn ends_as_written(&self) -> io::Result<bool> {
+    fn ends_as_written(&self, last: usize) -> io::Result<bool> {
         const SIDE: usize = 64;
         if self.file().metadata()?.len() != self.length {
             return Ok(false);
         }
-        let (from, end) = (self.contents.len().saturating_sub(SIDE), self.contents.len());
-        let zeros = (self.length as usize - end).min(SIDE);
-        if zeros == 0 {
-            return Ok(true);
-        }
+        let end = self.contents.len();
+        let (from, zeros) =
+            (end.saturating_sub(last + SIDE), (self.length as usize - end).min(SIDE));
         let written = [&self.contents[from..], &[0; SIDE][..zeros]].concat();
         let mut found = vec![0; written.len()];
-        self.file().read_exact_at(&mut found, from as u64)?;
-        Ok(found == written)
+        Ok(self.file().read_at(&mut found, from as u64)? == found.len() && found == written)
     }
 }
 
