@@ -29,4 +29,19 @@ With 12 busy loops on the cluster's core, a server's open files rose from 300 to
 **Left.** The plain form also demands that no call fails, and in a full run of the tests on a crowded host 51 of its nodes could not open the volume, at 178 MiB. That is [a crowd with no CPU to spare](../a-crowd-of-nodes.md#left), so it is listed under 310.
 Its reading phase, run in turn on such a host, collapsed once in two runs before the loans and the turns, and in the one run with them. With its files in memory and calmer cores, the newer build read 383,000 blocks with no error.
 
-In one full run of the tests at e0f0133f, the starved form failed: a server peaked at 199 MiB of 196, with no wrong answer. The same code had 188 in the run before. We have not traced it, and the test is unchanged.
+In one full run of the tests at e0f0133f, the starved form failed: a server peaked at 199 MiB of 196, with no wrong answer. The same code had 188 in the run before.
+
+## The 3 MiB
+
+A sampling allocator followed the servers through five runs, on a host that withheld a third of its time. None passed 184 MiB, so the overrun itself was not seen again.
+The peak rose with the writes that got through, and these parts grew with them:
+
+| what | at the peak | change |
+|---|--:|---|
+| the heap's holes: its size less the most that was in use | 6 to 13 MiB | Buffers of 256 KiB or more are mapped by themselves. In one pair of runs the holes fell from 11 to 13 MiB to 6 or 7, and the peak from 171 to 165, with 2.6 times the writes |
+| each shard's queues, which kept the room of their largest burst | 1 to 3 MiB, by estimate | A tick frees what a queue does not use |
+| the last arrivals of writes | 2 MiB | An entry has 32 bytes, not 40 |
+| buffers of blocks | 4 to 10 MiB | A mirror's had no bound while a write waited for its block's holder. That is [4001](4001-a-mirror-kept-a-leases-writes.md) |
+
+The last is the likeliest cause of the overrun. Starved nodes answer recalls late, and the excess is the write rate times that wait, so it shows on a fast host and not on a slow one.
+We looked first at the tunnels and the receipts, which stayed near 1 MiB. `heaptrack` slowed the servers until the load collapsed, and showed nothing.

@@ -23,6 +23,20 @@ const fn layout_of(buffers: usize) -> Layout {
     }
 }
 
+/// Has long buffers mapped by themselves, so that their memory goes back when they are freed.
+///
+/// The C library would stop that once the first of them is freed. Small, lasting things then settle
+/// between them, and a server keeps the memory of every backlog that it has had.
+pub fn map_long_buffers() {
+    // SAFETY: these only set limits, under the allocator's own lock.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 256 << 10);
+        // The heap's end would otherwise go back and forth with each round's buffers.
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 2 << 20);
+    }
+}
+
 /// The system's allocator, with that pool. It is not for a process that forks and goes on.
 pub struct Heap(Mutex<FreeList>);
 

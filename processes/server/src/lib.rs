@@ -56,6 +56,7 @@ use self::directories::Directories;
 pub fn run(file: &ClusterFile, id: ServerId, data: &Path) -> Result<(), ServerError> {
     // A limit on the size of files is a full disk, and no reason to die.
     signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+    onecopy_os::heap::map_long_buffers();
     run_until(file, id, data, readable_on_signal()?)
 }
 

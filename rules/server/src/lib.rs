@@ -22,6 +22,7 @@ mod repair;
 mod replication;
 mod sessions;
 mod shard;
+mod slack;
 
 use std::ops::DerefMut;
 

@@ -241,6 +241,7 @@ impl Log {
         self.extend_lease(cx);
         self.rewrite_spoiled(cx);
         self.pending.examine_again();
+        self.pending.free_slack();
     }
 
     /// Looks for a loss, repeats what followers have missed, and begins the term once it can.

@@ -54,6 +54,8 @@ impl Pending {
 pub(super) struct Uncommitted {
     /// Every write up to here has committed.
     committed: Version,
+    /// The highest of these writes that has committed. It passes those that wait for a holder.
+    latest_committed: Version,
     /// One for each later version, or `None` where that has committed too.
     entries: VecDeque<Option<Pending>>,
     pending: usize,
@@ -70,6 +72,10 @@ impl Uncommitted {
 
     pub fn committed(&self) -> Version {
         self.committed
+    }
+
+    pub fn latest_committed(&self) -> Version {
+        self.latest_committed
     }
 
     pub fn next_version(&self) -> Version {
@@ -125,6 +131,7 @@ impl Uncommitted {
         let write = self.index(version).and_then(|at| self.entries[at].take());
         let write = write.filter(|it| it.addr == addr).expect("a write is listed under its block");
         self.pending -= 1;
+        self.latest_committed = self.latest_committed.max(version);
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.committed = self.committed.next();
         }
@@ -143,6 +150,10 @@ impl Uncommitted {
 
     pub fn examine_again(&mut self) {
         self.examined = self.committed;
+    }
+
+    pub fn free_slack(&mut self) {
+        crate::slack::free_slack(&mut self.entries);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Pending> {

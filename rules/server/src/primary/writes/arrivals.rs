@@ -20,21 +20,22 @@ fn remembered(shards: usize) -> usize {
 #[derive(Clone, Copy, Default)]
 struct Latest {
     time: LogicalTime,
-    from: Option<ConnId>,
+    /// Any, while both times are zero.
+    from: u64,
     /// The last from any other connection than that.
     from_others: LogicalTime,
 }
 
 impl Latest {
     fn note(&mut self, time: LogicalTime, from: ConnId) {
-        if self.from != Some(from) {
+        if self.from != from.0 {
             self.from_others = self.time;
         }
-        (self.time, self.from) = (time, Some(from));
+        (self.time, self.from) = (time, from.0);
     }
 
     fn not_from(self, conn: ConnId) -> LogicalTime {
-        if self.from == Some(conn) { self.from_others } else { self.time }
+        if self.from == conn.0 { self.from_others } else { self.time }
     }
 }
 

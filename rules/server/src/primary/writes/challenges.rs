@@ -87,6 +87,10 @@ impl HeldWrites {
         self.0.iter().find(|held| held.is_in_line(addr)).map(|held| held.arrival)
     }
 
+    pub fn free_slack(&mut self) {
+        crate::slack::free_slack(&mut self.0);
+    }
+
     pub fn callers(&self) -> impl Iterator<Item = Caller> {
         self.0.iter().map(|held| held.caller)
     }

@@ -87,5 +87,7 @@ impl Primary {
         self.expire_turns(cx);
         self.note_ended_writes(cx);
         self.age_receipts(cx);
+        self.writes.writers.free_slack();
+        self.writes.held.free_slack();
     }
 }

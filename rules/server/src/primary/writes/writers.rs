@@ -63,6 +63,10 @@ impl Writers {
         self.place_of(version).map(|at| &mut self.0[at])
     }
 
+    pub fn free_slack(&mut self) {
+        crate::slack::free_slack(&mut self.0);
+    }
+
     fn place_of(&self, version: Version) -> Option<usize> {
         self.0.binary_search_by_key(&version, |it| it.version).ok()
     }
