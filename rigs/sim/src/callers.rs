@@ -394,7 +394,10 @@ impl Sim {
             Done::Failed(Failure::Attached) if self.world.config.engines > 0 => true,
             Done::Failed(Failure::Unavailable | Failure::OutcomeUnknown) if call.is_hurried => true,
             Done::Failed(Failure::OutOfRange { .. }) => self.sweep.has_cut(call.addr),
-            Done::Failed(Failure::Corrupt) if self.was_undecided(call.addr) => true,
+            Done::Failed(Failure::Corrupt) if self.is_undecided_since(call.addr, call.floor) => {
+                self.check_offered(call.addr)?;
+                true
+            }
             Done::Failed(Failure::Corrupt) if !self.was_ever_harmed(call.addr) => false,
             Done::Failed(failure) => excused.contains(&failure),
             _ => waited <= FAILOVER || !excused.is_empty(),

@@ -75,6 +75,8 @@ pub struct Config {
     pub seal_delay: Duration,
     /// Whether a pair must have sealed all that callers have seen. In release 0.4.0 only a lone server had.
     pub checks_seals_of_pairs: bool,
+    /// Whether a lone disk must hold each write that it commits. Release 0.2.0 did not read them back.
+    pub checks_lone_commits: bool,
     /// Whether a lone primary waits for its possible heirs in a new epoch, as it does from version 6 on.
     pub awaits_heirs: bool,
     /// That of the map. Until an upgrade is finalized, new builds run under the old one.
@@ -147,6 +149,7 @@ impl Default for Config {
             reports_commits_early: false,
             seal_delay: Duration::ZERO,
             checks_seals_of_pairs: true,
+            checks_lone_commits: true,
             awaits_heirs: true,
             version: ClusterVersion::NEWEST,
             map_delay: ms(2),

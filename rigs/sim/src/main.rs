@@ -30,6 +30,10 @@ enum Command {
         // The same for clones. See journal/thin-clones.md.
         #[arg(long, conflicts_with_all = ["from", "snapshots"])]
         clones: bool,
+        /// Begins every seed in the last release's version.
+        // Off, as clusters are seldom in an upgrade. Give it after a change to a message.
+        #[arg(long, conflicts_with_all = ["from", "snapshots", "clones"])]
+        upgrades: bool,
     },
     /// Runs one seed and prints every step.
     Replay {
@@ -59,6 +63,9 @@ fn main() -> Result<()> {
     let totals = match Command::parse() {
         Command::Search { count, clones: true, .. } => {
             search(count, |index| Plan::WITH_CLONES + Plan::seed_without_snapshots(index))?
+        }
+        Command::Search { count, upgrades: true, .. } => {
+            search(count, |index| Plan::IN_UPGRADE + Plan::seed_of_any(index))?
         }
         Command::Search { count, snapshots: true, .. } => {
             search(count, |index| Plan::WITH_SNAPSHOTS + Plan::seed_without_snapshots(index))?

@@ -14,7 +14,8 @@ pub struct Dropped {
     /// The block had no version between these two when a call of it ended.
     skipped: FxHashMap<BlockAddr, Vec<(Version, Version)>>,
     in_doubt: FxHashSet<BlockAddr>,
-    undecided: FxHashSet<BlockAddr>,
+    /// With the version that the last merge gave it.
+    undecided: FxHashMap<BlockAddr, Version>,
     /// Bytes of such blocks that no running server had when a further loss was accepted.
     given_up: FxHashSet<Stamp>,
 }
@@ -44,7 +45,7 @@ impl Sim {
     /// A loss of this shard is being accepted.
     pub(crate) fn note_writes_in_doubt(&mut self, shard: ShardId) {
         let running = Vec::from_iter(self.running_servers().map(|id| id.0 as usize));
-        let blocks = self.dropped.undecided.iter().copied();
+        let blocks = self.dropped.undecided.keys().copied();
         let of_shard = blocks.filter(|&addr| self.map().locate(addr).shard == shard);
         let gone = Vec::from_iter(of_shard.filter_map(|addr| {
             self.last_seen(addr)
@@ -68,7 +69,7 @@ impl Sim {
                 ensure(self.dropped.in_doubt.contains(&addr), Promise::Saved, || {
                     format!("s{at} makes {addr:?} lost, though no disk had it in doubt")
                 })?;
-                self.dropped.undecided.insert(addr);
+                self.dropped.undecided.insert(addr, version);
                 self.note_harm(addr, version);
             }
         }
@@ -77,7 +78,12 @@ impl Sim {
 
     /// Whether a merge has ever left the block to an operator.
     pub fn was_undecided(&self, addr: BlockAddr) -> bool {
-        self.dropped.undecided.contains(&addr)
+        self.dropped.undecided.contains_key(&addr)
+    }
+
+    /// Whether that still held for a call that began when callers had seen the block at `floor`.
+    pub(crate) fn is_undecided_since(&self, addr: BlockAddr, floor: Version) -> bool {
+        self.dropped.undecided.get(&addr).is_some_and(|&it| floor <= it)
     }
 
     /// The last write of a lost block that any caller has seen, and no loss has taken, is on offer.

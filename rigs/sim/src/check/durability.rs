@@ -75,7 +75,9 @@ impl Sim {
                 self.servers.iter().map(|it| it.disk.durable.shard(shard).cell(addr)),
             );
             let own = cells.swap_remove(at);
-            let is_lost = own.version == version && own.harm == Some(LOST);
+            let is_lost = own.version == version
+                && own.harm == Some(LOST)
+                && self.world.config.checks_lone_commits;
             cells.extend(self.clone_image().map(|it| it.shard(shard).cell(addr)));
             ensure(
                 !is_lost || cells.iter().any(|it| it.version >= version),

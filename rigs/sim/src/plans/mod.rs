@@ -90,6 +90,9 @@ impl Plan {
     /// In place of that, it also has them make, flatten and delete clones, which get half the load.
     pub const WITH_CLONES: u64 = 2 * Self::WITH_SNAPSHOTS;
 
+    /// Added to any of all those, it begins in the last release's version, and may finalize on the way.
+    pub const IN_UPGRADE: u64 = 2 * Self::WITH_CLONES;
+
     /// The `index`th seed of a search through every plan. One in seven has snapshots, and half of
     /// those have clones.
     pub fn seed_of_any(index: u64) -> u64 {
@@ -226,16 +229,20 @@ fn run(
     adjust: impl FnOnce(Config) -> Config,
     add_load: impl FnOnce(Load) -> Load,
 ) -> Verdict<Totals> {
+    let (is_in_upgrade, seed) = (seed >= Plan::IN_UPGRADE, seed % Plan::IN_UPGRADE);
     let has_clones = seed >= Plan::WITH_CLONES;
     let (has_snapshots, seed) = (seed >= Plan::WITH_SNAPSHOTS, seed % Plan::WITH_SNAPSHOTS);
     let (has_gatherers, seed) = (seed >= Plan::WITH_GATHERERS, seed % Plan::WITH_GATHERERS);
     let dice = &mut Dice::new(seed);
-    // A fifth are in an upgrade, which some finalize on the way.
-    let version =
-        if (seed / 20) % 5 == 4 { ClusterVersion::OLDEST } else { ClusterVersion::NEWEST };
+    // A fifth of the others are in an upgrade from the oldest version.
+    let version = match (seed / 20) % 5 {
+        _ if is_in_upgrade => ClusterVersion(ClusterVersion::NEWEST.0 - 1),
+        4 => ClusterVersion::OLDEST,
+        _ => ClusterVersion::NEWEST,
+    };
     let mut config = adjust(Config { trace, version, ..Config::draw(dice) });
     config.seal_delay = config.sync_delay;
-    if config.version == ClusterVersion::NEWEST {
+    if config.version > ClusterVersion::OLDEST {
         config.commits_in_flight = Dice::new(seed ^ 1 << 47).pick(&[1, 1, 1, 4]);
     }
     if has_gatherers {

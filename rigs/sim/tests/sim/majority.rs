@@ -34,6 +34,11 @@ fn unawaited(config: Config) -> Config {
     Config { awaits_heirs: false, ..config }
 }
 
+/// Runs it as the default is, and where only the servers wait.
+fn with_and_without_the_wait(config: Config, scenario: impl Fn(Config) -> Verdict) -> Verdict {
+    scenario(config.clone()).and_then(|()| scenario(unawaited(config)))
+}
+
 fn lose_mirror(config: Config) -> Verdict<Sim> {
     let mut sim = Sim::healthy(config)?;
     sim.excuse(&OUTAGE);
@@ -288,7 +293,11 @@ fn a_server_that_dies_as_the_coordinators_restart_is_awaited_until_it_is_back_or
 
 #[test]
 fn so_is_a_newcomer_that_has_been_proposed() -> Verdict {
-    let mut sim = Sim::healthy(unawaited(config_with_spare()))?;
+    with_and_without_the_wait(config_with_spare(), loses_a_proposed_newcomer)
+}
+
+fn loses_a_proposed_newcomer(config: Config) -> Verdict {
+    let mut sim = Sim::healthy(config)?;
     sim.inject(&[Detour(S0, 50), Drain(1)])?;
     sim.run_to(|sim| sim.is_proposing(0))?;
     sim.inject(&[PowerCut(Host::Coordinators), Crash(S2)])?;
@@ -471,12 +480,16 @@ fn a_drained_nominee_is_awaited_until_it_is_back_or_lost() -> Verdict {
 
 #[test]
 fn so_is_a_newcomer_whose_move_is_called_off() -> Verdict {
+    with_and_without_the_wait(Config { servers: 4, ..config_with_spare() }, calls_a_move_off)
+}
+
+fn calls_a_move_off(config: Config) -> Verdict {
     let newcomer = Host::Server(3);
     for end in [Start(newcomer), DeclareLost(3)] {
         for faults in
             [&[Drain(3)][..], &[PowerCut(S0), PowerCut(S1), Drain(3), Start(S0), Start(S1)]]
         {
-            let mut sim = Sim::healthy(unawaited(Config { servers: 4, ..config_with_spare() }))?;
+            let mut sim = Sim::healthy(config.clone())?;
             sim.inject(&[Detour(S0, 50), Drain(1)])?;
             assert_eq!(sim.map().shards[0].newcomer, Some(ServerId(3)));
             expect_a_wait_that_ends(sim, newcomer, faults, end)?;
@@ -524,8 +537,8 @@ fn a_nominee_is_awaited_though_the_backup_calls_it_lost() -> Verdict {
 }
 
 /// Server 2 replaces server 1, unknown to that and to server 0, which has lost its power.
-fn replaced_unawares() -> Verdict<Sim> {
-    let mut sim = Sim::healthy(unawaited(config_with_spare()))?;
+fn replaced_unawares(config: Config) -> Verdict<Sim> {
+    let mut sim = Sim::healthy(config)?;
     sim.excuse(&OUTAGE);
     sim.write(0, BLOCK, Placement::Uncached)?;
     sim.inject(&[Isolate(N0), Detour(S0, 50), Drain(1), BackUpMap])?;
@@ -535,14 +548,19 @@ fn replaced_unawares() -> Verdict<Sim> {
 
 #[test]
 fn a_mirror_that_was_replaced_unawares_serves_nothing_under_a_backup() {
-    needs(Guard::DoubtReachesMirror, Fresh, || {
-        expect_it_to_wait_despite(&mut replaced_unawares()?, S2, S1, &[Rejoin(S0), Start(S0)])
-    });
+    let scenario = |config| {
+        expect_it_to_wait_despite(&mut replaced_unawares(config)?, S2, S1, &[Rejoin(S0), Start(S0)])
+    };
+    scenario(config_with_spare()).unwrap();
+    needs(Guard::DoubtReachesMirror, Fresh, || scenario(unawaited(config_with_spare())));
 }
 
 #[test]
 fn nor_does_its_primary_once_that_mirror_is_declared_lost() -> Verdict {
-    expect_it_to_wait_despite(&mut replaced_unawares()?, S2, S0, &[DeclareLost(1), Start(S0)])
+    with_and_without_the_wait(config_with_spare(), |config| {
+        let faults = [DeclareLost(1), Start(S0)];
+        expect_it_to_wait_despite(&mut replaced_unawares(config)?, S2, S0, &faults)
+    })
 }
 
 #[test]
@@ -563,9 +581,13 @@ fn a_primary_hears_its_nominee_though_the_move_has_been_turned_round() -> Verdic
 
 #[test]
 fn a_nominee_that_later_moves_push_out_of_the_entry_is_still_awaited() -> Verdict {
+    with_and_without_the_wait(Config { servers: 10, ..config_with_spare() }, pushes_a_nominee_out)
+}
+
+fn pushes_a_nominee_out(config: Config) -> Verdict {
     for restart in [&[][..], &[PowerCut(S0), Start(S0)]] {
-        let servers = 10;
-        let mut sim = Sim::healthy(unawaited(Config { servers, ..config_with_spare() }))?;
+        let servers = config.servers;
+        let mut sim = Sim::healthy(config.clone())?;
         sim.excuse(&OUTAGE);
         sim.write(0, BLOCK, Placement::Uncached)?;
         sim.inject(&Vec::from_iter((2..servers).map(|id| PowerCut(Host::Server(id)))))?;

@@ -107,6 +107,11 @@ fn with_snapshots(count: u64) -> impl ParallelIterator<Item = u64> {
 }
 
 #[test]
+fn an_upgrade_from_the_last_release_keeps_every_promise() {
+    run_all((0..420).into_par_iter().map(|it| Plan::IN_UPGRADE + Plan::seed_of_any(it)));
+}
+
+#[test]
 fn random_runs_keep_every_promise() {
     let with_clones = with_snapshots(300).map(|it| it - Plan::WITH_SNAPSHOTS + Plan::WITH_CLONES);
     let coverage =

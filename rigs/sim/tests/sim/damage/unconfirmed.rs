@@ -234,12 +234,28 @@ fn a_wrong_page_does_not_repair_a_rotten_copy() {
 
 #[test]
 fn nor_is_one_copied_that_the_mirror_never_had() {
+    expect_lone_pages_to_be_barred(config(), |sim| {
+        fill(sim)?;
+        sim.inject(&[Wear(0, WrongPages(100))])
+    });
+}
+
+/// 0.2.0 did not read a lone write back.
+#[test]
+fn nor_one_that_is_left_in_the_place_of_a_lost_write() {
+    expect_lone_pages_to_be_barred(Config { checks_lone_commits: false, ..config() }, |sim| {
+        sim.inject(&[Wear(0, LoseWrites(100))])?;
+        Guard::LoneWriteIsReadBack.without(|| fill(sim))
+    });
+}
+
+/// Server 0 is alone while it gets its wrong pages.
+fn expect_lone_pages_to_be_barred(config: Config, write_wrongly: impl Fn(&mut Sim) -> Verdict) {
     needs(Guard::LoneCrcIsBarred, Promise::Saved, || {
-        let mut sim = filled(config())?;
+        let mut sim = filled(config.clone())?;
         sim.excuse(&[Failure::Corrupt]);
         sim.inject(&[Crash(S1)])?;
-        fill(&mut sim)?;
-        sim.inject(&[Wear(0, WrongPages(100))])?;
+        write_wrongly(&mut sim)?;
         migrate(&mut sim, &[0, 1])?;
         sim.run_for(ms(20_000))?;
         for addr in blocks() {
