@@ -244,17 +244,17 @@ fn nor_is_one_read_on_the_word_of_a_mirror_that_a_salvage_has_made_forget_it() {
     }
 }
 
-/// Starts the cluster, in which only server 0 has the `lone` blocks, and releases them.
-fn assert_barred_until_recovered(dir: &Path, lone: u64) {
+/// Starts the cluster, in which only server 0 has so many `lone` blocks from `first` on, and releases them.
+fn assert_barred_until_recovered(dir: &Path, lone: u64, first: u64) {
     let mut cluster = LocalCluster::prepare(Path::new(BINARY), dir, &in_lanes()).unwrap();
     cluster.start_in_order().unwrap();
     let path = cluster.file_path().to_owned();
-    let onecopy = |line| Onecopy::new(line).cluster(&path);
+    let onecopy = |line: &str| Onecopy::new(line).cluster(&path);
     eventually("they are listed", || {
         let lost = onecopy_inspect::lost_blocks(cluster.file()).by_volume;
         lost.values().map(|blocks| blocks.len()).sum::<u64>() == lone
     });
-    onecopy("read db 100").fails("onecopy recover");
+    onecopy(&format!("read db {first}")).fails("onecopy recover");
     let recover = || onecopy("recover db --restore-from 0 --yes").output().status.success();
     eventually("they are released", recover);
     cluster.wait_until_settled(PATIENCE).unwrap();
@@ -269,14 +269,23 @@ fn a_copy_beside_a_rotten_one_is_barred_until_recover_releases_it() {
         replace(&dir.path().join("server-1"), &pattern(block, 0), b"rot");
     }
     accept_damage(&dir.path().join("server-1"));
-    assert_barred_until_recovered(dir.path(), 4);
+    assert_barred_until_recovered(dir.path(), 4, 100);
+}
+
+#[test]
+fn rot_that_is_not_where_the_heads_go_stops_no_start() {
+    let dir = old_directory();
+    for block in 120..124 {
+        replace(&dir.path().join("server-1"), &pattern(block, 0), b"rot");
+    }
+    assert_barred_until_recovered(dir.path(), 4, 120);
 }
 
 #[test]
 fn so_is_every_copy_beside_an_empty_disk() {
     let dir = old_directory();
     fs::remove_dir_all(dir.path().join("server-1")).unwrap();
-    assert_barred_until_recovered(dir.path(), 470);
+    assert_barred_until_recovered(dir.path(), 470, 100);
 }
 
 /// What a start asks for if it finds rot where the new heads go.

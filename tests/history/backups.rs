@@ -826,8 +826,9 @@ fn a_plan_names_a_pairs_disks_that_lack_the_last_write_before_an_outage() {
     assert_plan_names_a_shard(&cluster);
 }
 
-#[test]
-fn a_restore_takes_the_blocks_that_only_a_third_holder_has() {
+/// The coordinators are lost, and servers 0 and 2 each lack some blocks that the other has.
+/// Timing decides which writes share a page of the journal, so there may be no pages to spoil.
+fn with_two_partial_holders() -> Option<(TestCluster, ClusterMap)> {
     let mut cluster = filled(TestCluster::start(2));
     cluster.allow_error("bookkeeping is lost");
     back_up(&cluster);
@@ -851,12 +852,19 @@ fn a_restore_takes_the_blocks_that_only_a_third_holder_has() {
     // Timing decides which writes share a page.
     let [firsts, seconds] = [0, 2].map(|id| held_without_each_page(&cluster, id, &map));
     let mut pairs = firsts.iter().flat_map(|first| seconds.iter().map(move |it| (first, it)));
-    let pages = pairs.find(|(first, second)| each_lacks_some(&first.1, &second.1)).unwrap();
+    let pages = pairs.find(|(first, second)| each_lacks_some(&first.1, &second.1))?;
     spoil_journal_page(&cluster, 0, pages.0.0);
     spoil_journal_page(&cluster, 2, pages.1.0);
     let [first, second] = [0, 2].map(|id| held_by(&cluster, id, &map));
     assert!(each_lacks_some(&first, &second));
+    Some((cluster, map))
+}
 
+#[test]
+fn a_restore_takes_the_blocks_that_only_a_third_holder_has() {
+    let staged = (0..5).find_map(|_| with_two_partial_holders());
+    let (mut cluster, map) = staged.expect("no set-up gave each holder blocks of its own");
+    let [first, second] = [0, 2].map(|id| held_by(&cluster, id, &map));
     let backup = backup(&cluster);
     restore_despite(&mut cluster, &backup, "no disk has every write");
     let client = cluster.client(0);

@@ -157,6 +157,10 @@ fn the_map_outlives_a_backup_that_is_copied_over_every_running_coordinators_log(
     let logs = COORDINATORS.map(|role| cluster.data_dir(role).join("map.log"));
     let backups = logs.each_ref().map(|log| fs::read(log).unwrap());
     cluster = filled(cluster);
+    // A follower may lag, and a log that is still its backup would not be overwritten.
+    eventually("every log has changed", || {
+        logs.iter().zip(&backups).all(|(log, backup)| fs::read(log).unwrap() != *backup)
+    });
     logs.iter().zip(backups).for_each(|(log, backup)| fs::write(log, backup).unwrap());
     COORDINATORS.iter().for_each(|&role| expect_exit(&mut cluster, role, "was overwritten"));
     supervise(&mut cluster);

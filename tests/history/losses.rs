@@ -4,6 +4,7 @@ use std::time::Duration;
 use std::time::Instant;
 use std::{fs, thread};
 
+use onecopy_client::{Error, Failure};
 use onecopy_cluster::{Control, ControlError, Succession};
 use onecopy_inspect::{ServerState, status, who_hears};
 use onecopy_protocol::timing::{LEASE, LOST_AFTER};
@@ -55,11 +56,29 @@ fn accept_the_loss_of_server_0(mut cluster: TestCluster, is_empty: bool) -> Test
     cluster
 }
 
+/// Each block has `round`, or its read says that it is lost.
+fn expect_or_lost(cluster: &TestCluster, round: u32) {
+    let volume = cluster.client(0).volume("v").unwrap();
+    for block in BLOCKS {
+        match volume.read(block) {
+            Ok(page) => assert!(page[..] == pattern(block, round), "block {block} is wrong"),
+            Err(Error::Failed { cause: Failure::Corrupt, .. }) => {}
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
 #[test]
 fn accepting_the_loss_of_an_old_or_empty_disk_keeps_the_partners_better_copy() {
     for is_empty in [false, true] {
         let mut cluster = accept_the_loss_of_server_0(stranded(), is_empty);
         // Server 1 may have died before it noted its last commits, and a later term has ended unseen.
+        eventually("every shard is served", || {
+            cluster.reap();
+            cluster.start_all().unwrap();
+            status(cluster.file()).shards.not_serving.is_empty()
+        });
+        expect_or_lost(&cluster, 2);
         eventually("its writes in doubt are taken", || {
             cluster.reap();
             cluster.start_all().unwrap();

@@ -27,6 +27,11 @@ fn expect_it_to_wait(cluster: &mut TestCluster, come_back: impl FnOnce(&TestClus
         assert!(volume.read(BLOCKS.start).is_err(), "it took the shard over");
         log.contains("`onecopy declare-lost 0`")
     });
+    eventually("the coordinators await nobody", || {
+        let leader = status(cluster.file()).coordinators.into_iter().find(|it| it.leader);
+        leader.is_some_and(|it| it.awaited.0.is_empty())
+    });
+    assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
 }
 
 #[test]

@@ -23,6 +23,10 @@ use crate::{
 };
 
 pub fn back_up(cluster: &LocalCluster) {
+    eventually("no coordinator's log lags", || {
+        let coordinators = onecopy_inspect::status(cluster.file()).coordinators;
+        coordinators.iter().all(|it| it.lag.is_none_or(|lag| lag == 0))
+    });
     for dir in COORDINATORS.map(|role| cluster.data_dir(role)) {
         copy(dir, &dir.with_extension("spare"));
     }

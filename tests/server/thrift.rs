@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use onecopy_client::{Placement, Request};
 use onecopy_server::run_until;
+use onecopy_wire::inspect::Task;
 
 use crate::allocator::{allocations, count_lanes, count_this_thread};
 use crate::common::process::resident_memory_kib;
@@ -82,6 +83,11 @@ fn an_idle_server_with_a_node_connected_does_not_poll() {
     assert_serves(&cluster, "idle");
     let volume = cluster.client(1 << 20).volume("idle").unwrap();
     volume.read_many(0..64).unwrap();
+    eventually("the work of its start has ended", || {
+        let background = status(cluster.file(), FIRST).unwrap().background;
+        // The scrub spreads its regions over days.
+        Task::ALL.iter().zip(background).all(|(&task, it)| task == Task::Scrub || it.left == 0)
+    });
 
     let used = || Duration::from_micros(status(cluster.file(), FIRST).unwrap().cpu_micros);
     let (started, before) = (Instant::now(), used());

@@ -10,7 +10,7 @@ use xshell::{Shell, cmd};
 
 use crate::{TARGET, next, shell};
 
-const PACKAGES: &str = "bison fio flex fuse3 gdb iproute2 libfuse3-dev libipc-run-perl libssl-dev \
+const PACKAGES: &str = "bison ethtool fio flex fuse3 gdb iproute2 libfuse3-dev libipc-run-perl libssl-dev \
                         nftables patchelf pkg-config python3 python3-libnbd python3-venv \
                         qemu-utils sqlite3 strace valgrind xfsprogs xz-utils";
 const POSTGRES_OPTIONS: &str = "--with-ssl=openssl --without-icu --without-readline --without-zlib";
