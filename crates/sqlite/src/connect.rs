@@ -60,7 +60,7 @@ fn client(file: &ClusterFile, pool: Option<&str>) -> Result<Arc<Client>> {
 fn find_or_add(key: Key, new: Option<&Arc<Client>>) -> Option<Arc<Client>> {
     let mut clients = CLIENTS.find_or_take(Origin::here().number() as usize).value.lock();
     clients.retain(|(_, client)| client.strong_count() > 0);
-    let found = clients.iter().filter(|it| it.0 == key).filter_map(|it| it.1.upgrade()).last();
+    let found = clients.iter().rev().filter(|it| it.0 == key).find_map(|it| it.1.upgrade());
     let found = found.filter(|it| !it.is_closed());
     clients.extend(new.filter(|_| found.is_none()).map(|it| (key, Arc::downgrade(it))));
     found
