@@ -3,7 +3,7 @@
 use std::thread;
 
 use onecopy_client::{
-    Access, Change, EngineOptions, EngineVolume, Error, Placement, Request, Result, Volume,
+    Access, Block, Change, EngineOptions, EngineVolume, Error, Placement, Request, Result, Volume,
 };
 
 use crate::common::{assert_holds, eventually, fill, pattern};
@@ -13,6 +13,11 @@ use crate::{BLOCKS, expect, filled};
 fn assert_rolled_back<T>(result: Result<T>) {
     let error = result.map(drop).unwrap_err();
     assert!(matches!(&error, Error::RolledBack(name) if name == "db"), "{error:?}");
+}
+
+fn overwrite(bytes: &mut Block) -> Change {
+    bytes.fill(1);
+    Change::Write(())
 }
 
 fn shared_engine(cluster: &crate::TestCluster, name: &str) -> EngineVolume {
@@ -56,7 +61,7 @@ fn writers_that_try_again_through_a_rollback_leave_nothing_after_it() {
     let (cluster, db) = filled(2);
     cluster.onecopy("snapshot create db@a").ok();
     let write = |db: &Volume, block| db.write(block, &pattern(block, 1)).map(drop);
-    let update = |db: &Volume, _| db.update(0, |it| Change::Write(it.fill(1))).map(drop);
+    let update = |db: &Volume, _| db.update(0, overwrite).map(drop);
     thread::scope(|scope| {
         for call in [write, write, update, update] {
             let db = &db;
@@ -76,7 +81,7 @@ fn an_update_whose_function_outlasts_a_rollback_writes_nothing() {
     cluster.onecopy("snapshot create db@a").ok();
     assert_rolled_back(db.update(0, |bytes| {
         cluster.onecopy("snapshot rollback db@a --yes").ok();
-        Change::Write(bytes.fill(1))
+        overwrite(bytes)
     }));
     expect(&cluster, "db", BLOCKS, 0);
 }
