@@ -95,7 +95,8 @@ pub enum Refusal {
     HasSnapshot(String),
     /// Since version 7.
     #[error(
-        "volume '{0}' is a replica of one in another cluster; to use it, run `onecopy volume promote {0}`"
+        "volume '{0}' is a replica of one in another cluster; you can export the moment that \
+         `onecopy snapshot list` shows, or end the replication by `onecopy volume promote {0}`"
     )]
     Replica(String),
     /// Since version 7.
