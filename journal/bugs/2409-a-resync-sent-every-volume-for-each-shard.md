@@ -19,3 +19,15 @@ It completes only if it then has that revision. And a lane drops the replicas' b
 
 **Cost.** Two new messages. Until the finalize each shard still gets the whole list, though without the bases.
 A server that is cut from the coordinators stores its partner's list without bases. If a restore goes by that list, each replica's next round is a full one.
+
+**Measured,** once each on the debug build, on a crowded machine.
+
+| case | result |
+|---|---|
+| 1,024 shards, 4,000 volumes | Settled in 4.8 s. Memory rose from 45 to 50 MiB |
+| 4,096 shards, 10 replicas | Settled in 2 s |
+| 4,096 shards, 24 replicas; 256 shards, 360 replicas | The scripts ran out of time, so these are unmeasured |
+| 4,096 shards in one lane, 4,000 volumes (twice) | **Not settled after 60 s.** Memory rose to 95 and to 176 MiB |
+| The same with no volumes, before this fix | Not settled after 60 s either. After the fix, the script ran out of time |
+
+**What is left.** So 3303's case still fails there, by a cause that needs no volumes. `perf` shows the lone primary's lane busy with each shard's leases and ticks, and `status` calls the other server unheard. That was not followed further.
