@@ -90,8 +90,8 @@ fn move_to_own_host(cluster: &mut TestCluster, role: Role) -> PathBuf {
     fs::create_dir_all(&host).unwrap();
     fs::copy(cluster.file().credentials.join(&name), host.join(&name)).unwrap();
     let file = ClusterFile { credentials: host.clone(), ..cluster.file().clone() };
-    file.save(&host.join("cluster.toml")).unwrap();
-    cluster.set_cluster_file(role, &host.join("cluster.toml"));
+    file.save(host.join("cluster.toml")).unwrap();
+    cluster.set_cluster_file(role, host.join("cluster.toml"));
     cluster.restart(role).unwrap();
     cluster.settle();
     host.join(name)
