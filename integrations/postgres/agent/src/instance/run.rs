@@ -44,6 +44,7 @@ pub struct Run {
     /// How often the volume had been rolled back when the directory first had it. Since version 7.
     #[serde(skip)]
     pub rollbacks: u64,
+    /// Since version 8.
     #[serde(skip)]
     pub origin: Origin,
     /// Whether the volume has taken the directory's place.
@@ -64,7 +65,12 @@ pub struct Origin {
 #[serde(default)]
 struct History {
     rollbacks: u64,
-    /// 0.6.0 writes none.
+}
+
+/// One more field of the file. 0.6.0 passes over it, and writes none.
+#[derive(Default, Deserialize)]
+#[serde(default)]
+struct Rebuilt {
     origin: Origin,
 }
 
@@ -111,8 +117,8 @@ impl Run {
                     || format!("{name} is damaged; make a new directory with {}", super::REBUILD);
                 let run = serde_json::from_slice(&text).with_context(damaged)?;
                 let progress = serde_json::from_slice(&text).with_context(damaged)?;
-                let History { rollbacks, origin } =
-                    serde_json::from_slice(&text).with_context(damaged)?;
+                let History { rollbacks } = serde_json::from_slice(&text).with_context(damaged)?;
+                let Rebuilt { origin } = serde_json::from_slice(&text).with_context(damaged)?;
                 let run = Self { is_converted: name == FILE, rollbacks, origin, ..run };
                 return Ok(Some((run, progress)));
             }
