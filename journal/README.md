@@ -161,6 +161,9 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [A snapshot keeps each old block by an ordinary write](snapshots.md)
 - [An increment is the versions above a cut](increments.md)
 - [A rollback and a replica write forward, into a closed volume](rollback-and-replicas.md)
+- [Tokens for closed volumes](tokens-for-closed-volumes.md)
+- [Proofs of loss and of absence](proofs-of-loss-and-absence.md)
+- [A handle belongs to one history](handles-and-histories.md)
 - [A clone lies with its root, and a flatten changes no version](thin-clones.md)
 - [Metrics without touching the data path](metrics.md)
 - [Authentication](authentication.md)
@@ -181,6 +184,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [PostgreSQL without full-page writes](postgresql-without-full-pages.md)
 - [PostgreSQL: what a slot only keeps](postgresql-what-is-only-kept.md)
 - [PostgreSQL: cells for small forks](postgresql-cells.md)
+- [PostgreSQL: a new timeline when the volume has gone back](postgresql-a-new-timeline.md)
 - [PostgreSQL's own suites in CI](postgresql-suites.md)
 - [SQLite across nodes](sqlite.md)
 - [SQLite as a plain VFS](sqlite-plain-vfs.md)

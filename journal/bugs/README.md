@@ -17,6 +17,10 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 1050 | An SQLite program sets a trace inside a transaction, or just before it asks for the time. A write to a temporary full-text table or R*Tree then fails, and the process freezes for 3 s. It can then read [an old schema or old rows](1050-a-left-over-first-page.md#what-is-left-and-why-no-refusal-works). So can one whose SQLite has no profiler. | Set a trace as the database opens. |
 | 1201 | An old client of an exclusive NBD gateway is behind a relay. Or the gateway has lost its note, and the volume was deleted and made again. That client may [overwrite another host's blocks](1201-a-new-container-had-no-note.md#what-an-independent-test-found). | Use no relay. End a volume's clients before you delete it. |
 | 127 | A mirror takes over, answers a read, and is lost before its term has begun. After `declare-lost --accept-data-loss`, [a write that it had dropped appears](127-a-merge-revives-dropped-writes.md). | Check the databases afterwards. |
+| 3603 | After an accepted loss, a clone may show the original's later blocks. | Check or replace the clones after an accepted loss. |
+| 3602 | A passing read fault of both disks can cost a snapshot a block. | Export the snapshots that matter. |
+| 4045 | After an accepted loss, an idle clone can lose blocks whose bytes are not in doubt. | Copy them back with `recover --save` and `write`. |
+| 3102 | Before the finalize, a lone disk with data of 0.4.0 can acknowledge a spoiled write. | Finalize the upgrade, and restart the servers. |
 
 ## Security
 
@@ -25,6 +29,7 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 204 | A running node that hears no coordinator and no true server believes someone who has a revoked server's key [for up to 13 s](204-revoked-keys-believed.md#closed-for-running-nodes), or for good until an upgrade from 0.4.0 is finalized. An idle one that renews no lease does so for 9 s from its next call. | Finalize the upgrade. |
 | 215 | A node, even one that may only read, can fail an `audit` by showing copies that it was never granted. [No fix exists](215-invented-copies.md). | Revoke the node that the findings name. |
 | 216 | A node that also has a server's key can stop a shard until `accept-loss`, unless that key has been revoked. So can a node with [a server's signature](216-a-false-proof.md) from a copy of the cluster, or from before a `restore`. | Revoke the key. Give a copy its own authority. |
+| 2809 | A clone's credential can list which blocks the original writes later. | Flatten the clone. |
 
 ## Crashes, growth, and states with no way out
 
@@ -35,6 +40,15 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 1117 | A PostgreSQL instance goes back to 0.4.0, whose first start is killed. This release then [takes its volume for damaged](1117-after-half-a-start-of-0.4.0.md). | Start it with 0.4.0 once more. |
 | 309 | A discarded block costs each copy about 30 to 45 bytes of memory until its volume is deleted, or from 3 bytes if its neighbours went with it, as [forgetting it is unsafe](309-discarded-blocks-cost-memory.md). | Allow for every block that was ever written. |
 | 893 | A disk with no byte free serves only reads, and its server cannot restart, on btrfs, or on XFS if it filled before the server noticed a `cp` of its store. | Free some space. |
+| 3303 | A server with thousands of shards in one lane may not resync when it is short of CPU. | Give it more lanes and cores. |
+| 3302 | After thousands of past writers, a resync begins again and again. | Keep programs connected. |
+| 2407 | No round of a replica succeeds if the command is 200 ms or more from the source. | Run it at the source's site. |
+| 3009 | Fifty replicas with a round every 10 s use up a cluster's ids in 37 days. | Give many replicas longer intervals. |
+| 2103, 3507 | A server exits, as it takes its dead predecessor for a copy, or two spoiled writes for a restored backup. | Have a supervisor start it again. |
+| 2902, 2909 | Discards after a snapshot, or a mirror's stalled disk, take a server past its bound on memory. | Leave a container room above the bound. |
+| 2903, 2906, 2307 | Scattered blocks, as snapshots and clones have, and empty snapshots cost far more memory than the manual says. | Allow 340 bytes for such a block, and with two tiers 0.6 MiB for a snapshot. |
+| 4023 | `rebuild --separate` fails if PostgreSQL's settings lie outside its directory. | Keep them in the directory. |
+| 4043 | A running export or import fails at its end if all coordinators were replaced meanwhile. | Run it again. |
 
 ## Calls that wait over 5 s, or fail
 
@@ -49,6 +63,18 @@ No answer is wrong.
 | 1079 | All disks' syncs, or all links between mirrors, turn slow at once under hundreds of writers. [Credit is halved](1079-credit-collapses-on-slow-syncs.md#left) until that shows no queue, so with syncs of 600 ms, writes can take 6 s or more meanwhile. | Keep the default `timeout`, or a longer one. |
 | 473 | A server's lane gets no CPU at all for 750 ms. It [counts as hung](473-a-starved-lane-loses-its-lead.md), so its shards fail over and are resynced. A host that withholds a third or more of the time, in long pauses, does that [again and again](473-a-starved-lane-loses-its-lead.md#a-host-that-withholds-its-time), and leaves them with one copy meanwhile. | Run no other heavy work on a server's cores, and use no oversubscribed host. |
 | 310 | All servers restart at once under 500 nodes or more, or hundreds of busy nodes start at once, with almost no CPU to spare. The nodes [reconnect so slowly](../a-crowd-of-nodes.md#left) that calls time out. | Restart one failure domain at a time. Give the servers more cores, or pause some nodes until it is over. |
+| 2701 | A link that gains 100 ms makes calls time out, and no shard moves. | Stop or drain that server. |
+| 2203, 2314 | One write that cannot move stops its node's other writes for up to 30 s. | None. |
+| 3204 | After a partition heals, calls can fail as if a disk had lost writes. | Wait until `status` is settled before you accept any loss. |
+| 4000, 4003 | A server whose links are reset, or that wakes from a short pause, drops its sound partners. | Mend that server's fault, and its shards are served again. |
+| 2101, 2102, 2201, 2202 | A distant gatherer, a coordinator with a hung disk, or a process that takes no new connection keeps its role. | Stop that process. |
+| 3201, 3202, 3203 | Beside a half-dead coordinator, a restart or a change of another stops all calls, or sound servers are put out. | Mend or stop the sick one first. |
+| 2901 | Discards after a snapshot hold another volume's writes for 9 s. | Discard in small parts. |
+| 2905, 2904, 2306 | A snapshot of 64 volumes, the listing of an old clone, or hundreds of snapshots on two tiers hang every lane. | Take small groups, and keep few snapshots. |
+| 3301 | After 4,000 short-lived clients, a compaction can fail its server over. | Keep programs connected. |
+| 4002 | Each frozen node that waits to update a hot block holds the others for 0.1 s. | Update it from the threads of few nodes. |
+| 4020 | Hundreds of long trims hold their NBD connection's other requests. | Keep few in flight. |
+| 4021 | With hundreds of SQLite readers, statements wait 10 s, and a live writer can lose its lock. | Keep few transactions open at once. |
 
 ## Smaller promises
 
@@ -59,9 +85,15 @@ No answer is wrong.
 | 347 | A fork takes over 250 ms, and lands just as another thread opens a connection. Or a program's first connect comes during a fork. [The child keeps those open](347-sqlite-hung-a-fork.md), so if the parent dies, the servers take it for frozen and wait out its lease. | Keep fork handlers short and connect before forking, or have the child `exec`. |
 | 348 | A debugger stops one thread of a server just while that holds a lock of the store, or sends to a coordinator. [The other lanes stop too](348-a-lane-stopped-under-a-lock.md). If the partner is dead, calls wait until the thread runs. So do new connections, if it stops the main thread. | Stop no single thread of a server that has last copies. |
 | 932 | If an SQLite program sets `SQLITE_LIMIT_ATTACHED` to 0 inside a transaction, [the old limit returns](932-nine-small-defects.md) at its end. `PRAGMA "main".page_count`, in that very spelling, copies the database. | Set limits outside transactions, and leave the quotes out. |
-| 520 | Without `--exclusive`, the NBD gateway drops unanswered writes that came before `NBD_CMD_DISC` if the client closes at once, as [they must not land late](520-nbd-at-the-end.md). | Wait for the answers, or for the gateway to close. |
+| 520 | With `--shared`, the NBD gateway drops unanswered writes that came before `NBD_CMD_DISC` if the client closes at once, as [they must not land late](520-nbd-at-the-end.md). | Wait for the answers, or for the gateway to close. |
 | 1078 | A server hands its shards over and stops, and its heir dies with no write made. `declare-lost` [calls them at risk](1078-a-false-risk-after-a-hand-over.md), though no write is lost. | Add `--accept-data-loss`. |
 | 402 | A retried write ends as "outcome unknown" if over 5,120 other programs have written to its shard meanwhile. | Keep programs connected. |
+| 2410 | A killed export's snapshot keeps its space. | Take and delete any snapshot of that volume. |
+| 2907 | An old snapshot's export, or a replica's empty round (3016), costs more with every other snapshot. | Keep few snapshots. |
+| 3104 | A restore without a dead server makes every snapshot doubtful. | Take new ones. |
+| 4046 | For a clone's undecided write, `recover` does not offer what the block inherited. | Do not give such a block `--zeros` unless it was empty. |
+| 4025 | PostgreSQL's start takes 15 s for each PiB of its volume, used or not. | Keep the volume under 100 TiB. |
+| 3305, 3512 | `audit` reports damage after a plain crash, and a timeout can be called a refusal. | Try again. |
 
 ## Seen, but with no test yet
 
