@@ -33,9 +33,18 @@ pub(crate) fn on_disk(cx: &Cx<'_>, entry: &ShardEntry) -> BTreeSet<Wanted> {
     writes.retain(|it| {
         !was_kept(cx, entry, it.version)
             && it.version < versions::undecided(entry)
+            && !only_moves_bytes(cx, it.addr)
             && Guard::MergeDoubtsUncommitted.holds()
     });
     writes.into_iter().map(|it| (it.addr, it.version)).collect()
+}
+
+/// What a primary writes for a keep, a fold or a flatten changes no block that anybody reads. So it is
+/// right whether or not a later term went on without it.
+fn only_moves_bytes(cx: &Cx<'_>, addr: BlockAddr) -> bool {
+    let (volumes, id) = (&cx.host.volumes, addr.volume());
+    addr.block() < Snapshot::MAX_BLOCKS
+        && (volumes.snapshot(id).is_some() || volumes.clone_with_base(id).is_some())
 }
 
 /// A marker has no bytes that an operator could choose, and a new version would move its cut.
