@@ -10,6 +10,6 @@
 
 **On the way.** The test's fuzzy export at first succeeded, rightly: the block was in storage RAM.
 
-**Cost.** A salvage needs that server back, or declared lost.
+**Cost.** At first a salvage needed that server back, or declared lost. Since [4065](4065-a-salvage-saved-nothing.md) it goes on, and says that the server may have the block.
 
-**Test.** `proofs::a_salvage_gives_a_block_up_only_once_its_absent_holder_is_declared_lost`.
+**Test.** `proofs::a_salvage_calls_a_block_lost_only_once_its_absent_holder_is_declared_lost`.

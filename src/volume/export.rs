@@ -10,11 +10,11 @@ use std::iter;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use onecopy_auth::Holder;
 use onecopy_client::{Error, Failure, Volume};
 use onecopy_cluster::{ClusterFile, Control};
-use onecopy_inspect::{ListError, Lister, Listing, Snapshots, Temporary};
+use onecopy_inspect::{ListError, Lister, Listing, Snapshots, Temporary, name_some};
 use onecopy_map_rules::check_open;
 use onecopy_wire::map;
 use onecopy_wire::snapshot::SnapshotState;
@@ -25,7 +25,7 @@ use super::backup::{self, Ending, Header};
 use super::destination::Destination;
 use super::show::{Copied, date, ensure_none_lost};
 use super::source::{Earlier, Source};
-use super::{BATCH, PRIMARY_TIMEOUT, chunks, lost_mark, progress, scan};
+use super::{BATCH, PRIMARY_TIMEOUT, chunks, lost_mark, progress, scan_past_damage};
 use crate::global::Global;
 use crate::output::remark;
 
@@ -81,6 +81,15 @@ struct Export<'a> {
     temporary: Result<Temporary>,
     data_blocks: u64,
     ending: Ending,
+    flaws: Flaws,
+}
+
+/// What is wrong with an image, beside the blocks that are lost for good.
+#[derive(Default)]
+struct Flaws {
+    /// Those that it marks as lost, though a server that is away may have them.
+    awaited_blocks: Vec<u64>,
+    is_doubtful: bool,
 }
 
 /// The volume, or a snapshot in the form of one.
@@ -113,10 +122,11 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     // Anything else may be standard output under another name.
     let may_print = matches!(out, Destination::NewFile(_));
     let exported = Export::new(options, (file, volume), earlier).and_then(|it| it.run(file, out));
-    let (copied, is_doubtful) = exported.with_context(|| match may_print {
-        true => format!("{:?} was not made", options.image),
-        false => "the image is incomplete".into(),
-    })?;
+    let (copied, Flaws { awaited_blocks, is_doubtful }) =
+        exported.with_context(|| match may_print {
+            true => format!("{:?} was not made", options.image),
+            false => "the image is incomplete".into(),
+        })?;
     match may_print {
         true => copied.print("exported", global)?,
         false if !options.raw => remark(copied.text("exported")),
@@ -125,6 +135,16 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
             copied.text("exported"),
             copied.bytes()
         )),
+    }
+    if let Some(awaited) = name_some("block", &awaited_blocks) {
+        let is_lost = |it: &u64| awaited_blocks.binary_search(it).is_err();
+        let lost = Vec::from_iter(copied.lost_blocks.iter().copied().filter(is_lost));
+        let also = name_some("block", &lost).map(|it| format!("has lost {it}, and "));
+        bail!(
+            "the image is not whole: it {}lacks {awaited}, which a server that is away may still \
+             have; export it again once that server is back",
+            also.unwrap_or_default()
+        );
     }
     ensure_none_lost("the image", &copied.lost_blocks)?;
     ensure!(!is_doubtful, "the snapshot is doubtful, so the image may be of no single moment");
@@ -161,11 +181,11 @@ impl<'a> Export<'a> {
             volume = volume.client().volume(&temporary.name())?;
         }
         let volume = if options.salvage { volume.salvaging() } else { volume };
-        Ok(Self { options, volume, earlier, temporary, data_blocks: 0, ending: Ending::default() })
+        let (ending, flaws) = Default::default();
+        Ok(Self { options, volume, earlier, temporary, data_blocks: 0, ending, flaws })
     }
 
-    /// Also says whether it has copied a doubtful snapshot.
-    fn run(mut self, file: &ClusterFile, out: Destination) -> Result<(Copied, bool)> {
+    fn run(mut self, file: &ClusterFile, out: Destination) -> Result<(Copied, Flaws)> {
         let (id, mut lister) = (self.volume.id(), Lister::new(file, PRIMARY_TIMEOUT)?);
         let control = Control::new(file).with_timeout(PRIMARY_TIMEOUT);
         let losses = control.map()?.digest_of_losses();
@@ -206,7 +226,10 @@ impl<'a> Export<'a> {
         );
         image.finish(record.blocks, &self.ending).context(CANNOT_WRITE)?;
         let lost_blocks = self.ending.lost_blocks.iter().collect();
-        Ok((Copied::of(record, header, self.data_blocks, lost_blocks), is_doubtful))
+        Ok((
+            Copied::of(record, header, self.data_blocks, lost_blocks),
+            Flaws { is_doubtful, ..self.flaws },
+        ))
     }
 
     fn subject(&self, control: &Control) -> Result<Subject> {
@@ -255,11 +278,14 @@ impl<'a> Export<'a> {
     ) -> Result<()> {
         let progress = progress(Some(wanted.rank(record.blocks - 1)))?;
         for batch in chunks(wanted.iter().take_while(|&it| it < record.blocks), BATCH) {
-            for (block, page) in scan(&self.volume, &batch)? {
-                let Some(page) = page else {
-                    self.note_lost(file, block)?;
-                    image.put_lost(block).context(CANNOT_WRITE)?;
-                    continue;
+            for (block, page) in scan_past_damage(&self.volume, &batch)? {
+                let page = match page {
+                    Ok(page) => page,
+                    Err(cause) => {
+                        self.note_unread(file, block, cause)?;
+                        image.put_lost(block).context(CANNOT_WRITE)?;
+                        continue;
+                    }
                 };
                 // The second listing would find it too, but perhaps hours later.
                 let addr = BlockAddr::new(record.id, block);
@@ -279,10 +305,14 @@ impl<'a> Export<'a> {
         Ok(())
     }
 
-    fn note_lost(&mut self, file: &ClusterFile, block: u64) -> Result<()> {
+    fn note_unread(&mut self, file: &ClusterFile, block: u64, cause: Failure) -> Result<()> {
         // Only a snapshot's read tells a loss from an absence.
-        if !self.volume.is_snapshot() && may_have_other_holder(file, self.volume.id(), block)? {
-            return Err(Error::Failed { block, cause: Failure::HolderAway }.into());
+        if cause == Failure::HolderAway
+            || !self.volume.is_snapshot() && may_have_other_holder(file, self.volume.id(), block)?
+        {
+            let away = Error::Failed { block, cause: Failure::HolderAway };
+            ensure!(self.options.salvage, "{away}; or save the rest with --salvage");
+            self.flaws.awaited_blocks.push(block);
         }
         ensure!(
             self.options.salvage,

@@ -339,13 +339,27 @@ fn chunks(mut blocks: impl Iterator<Item = u64>, size: usize) -> impl Iterator<I
     })
 }
 
-/// Each block with its bytes, unless it is lost. Scans leave every cached copy where it is.
-/// It fails at a snapshot's block that a server which is away may have.
+/// Each block with its bytes, unless it is lost. It fails at a snapshot's block that a server which is
+/// away may have.
 fn scan(volume: &onecopy_client::Volume, blocks: &[u64]) -> Result<Vec<(u64, Option<Page>)>> {
+    let pages = scan_past_damage(volume, blocks)?.into_iter().map(|(block, page)| match page {
+        Err(cause @ Failure::HolderAway) => Err(Error::Failed { block, cause }.into()),
+        page => Ok((block, page.ok())),
+    });
+    pages.collect()
+}
+
+/// Each block with its bytes, or with why no disk gave them. Scans leave every cached copy where it is.
+fn scan_past_damage(
+    volume: &onecopy_client::Volume,
+    blocks: &[u64],
+) -> Result<Vec<(u64, Result<Page, Failure>)>> {
     let answers = volume.batch(blocks.iter().copied().map(Request::Scan));
     let pages = blocks.iter().zip(answers).map(|(&block, answer)| match answer {
-        Err(Error::Failed { cause: Failure::Corrupt, .. }) => Ok((block, None)),
-        answer => Ok((block, Some(answer?.into_page().expect("a scan gives a page")))),
+        Err(Error::Failed { cause: cause @ (Failure::Corrupt | Failure::HolderAway), .. }) => {
+            Ok((block, Err(cause)))
+        }
+        answer => Ok((block, Ok(answer?.into_page().expect("a scan gives a page")))),
     });
     pages.collect()
 }

@@ -12,7 +12,7 @@ use crate::upkeep::rot;
 use crate::{BLOCKS, expect, filled};
 
 #[test]
-fn a_salvage_gives_a_block_up_only_once_its_absent_holder_is_declared_lost() {
+fn a_salvage_calls_a_block_lost_only_once_its_absent_holder_is_declared_lost() {
     let (mut cluster, db) = filled(2);
     cluster.allow_error("");
     fill(&db, BLOCKS, 0, Placement::Uncached);
@@ -27,8 +27,11 @@ fn a_salvage_gives_a_block_up_only_once_its_absent_holder_is_declared_lost() {
     let image = cluster.dir().join("image");
     let salvage = |what| cluster.onecopy(&format!("volume export --salvage {what}")).arg(&image);
     for what in ["db@a", "db", "db --fuzzy"] {
-        salvage(what).fails("one that is away may have it");
+        let plain = cluster.onecopy(&format!("volume export {what}")).arg(&image);
+        plain.fails("one that is away may have it");
         assert!(!image.exists());
+        salvage(what).fails("it lacks block 5, which a server that is away may still have");
+        fs::remove_file(&image).unwrap();
     }
     eventually("it is declared lost", || {
         cluster.onecopy("declare-lost 1 --yes").output().status.success()
