@@ -212,6 +212,22 @@ fn a_chain_of_backups_that_0_6_0_began_goes_on() {
     assert_rounds(&cluster, "copy", AFTER_SNAPSHOTS);
 }
 
+/// Coordinators of 0.6.0 cannot decode an order for a group.
+#[test]
+fn before_the_finalize_each_snapshot_of_a_group_has_its_own_orders() {
+    let dir = unpack("0.6.0-snapshots");
+    put_back_host_notes(dir.path());
+    let cluster = TestCluster::in_dir(dir, &Spec::default());
+    cluster.onecopy("snapshot create db@both thin@both").ok();
+    assert_rounds(&cluster, "db@both", AFTER_SNAPSHOTS);
+    for action in ["\"begin-snapshot\"", "\"finish-snapshot\""] {
+        let is_last = |line: &str| line.contains(action) && line.contains("\"thin\"");
+        eventually(action, || common::logs(cluster.dir()).lines().any(is_last));
+    }
+    cluster.onecopy("snapshot create flat@both thin@both").fails("already exists");
+    assert!(!cluster.onecopy("snapshot list flat").ok().contains("both"));
+}
+
 fn unpack(archive: &str) -> TempDir {
     let (dir, archive) = (scratch(), format!("{ARCHIVES}/{archive}.tar.gz"));
     let mut tar = Command::new("tar");

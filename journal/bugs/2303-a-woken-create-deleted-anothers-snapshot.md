@@ -8,6 +8,6 @@
 
 **Fix.** `BeginSnapshots` answers with the ids, and a command cleans up only with `GiveUp`. The order leaves one receipt for each volume, as each takes a revision. So the log needs no new format, and snapshots go on before an upgrade is finalized.
 
-**Cost.** A command of 0.6.0 takes no snapshot from version 8 on, and the new one needs new coordinators.
+**Cost.** At first a command of 0.6.0 took no snapshot from version 8 on, and the new one needed new coordinators. [4062](4062-no-snapshot-with-older-coordinators.md) and [4064](4064-a-finalize-ended-older-backups.md) undid both.
 
 **Test.** `tests/cases/snapshots/a_woken_create_deletes_another_commands_snapshot.py`, and the map's `a_group_is_begun_and_named_whole_or_not_at_all`.

@@ -16,7 +16,9 @@ use crate::framed::{Ended, Framed, unless_displaced};
 use crate::ledger::Ledger;
 use crate::node::Node;
 use crate::permits::Permit;
-use crate::{builds, bundles, deciding, floors, folds, signs_of_life, succession, tunnels};
+use crate::{
+    builds, bundles, deciding, floors, folds, older_tools, signs_of_life, succession, tunnels,
+};
 
 const OWN_CONNECTION: &str = "it needs its own connection";
 
@@ -38,9 +40,10 @@ pub async fn serve(
         if let Call::Gather = call {
             return bundles::serve(node, framed).await;
         }
-        let answer = carry_out(node, call, admitted).await.unwrap_or_else(|reason| {
-            tunnels::offer(node, framed).map_or(Answer::TryAgain(reason), Answer::Follows)
-        });
+        let answer =
+            carry_out(node, framed.version(), call, admitted).await.unwrap_or_else(|reason| {
+                tunnels::offer(node, framed).map_or(Answer::TryAgain(reason), Answer::Follows)
+            });
         framed.reply(answer).await?;
     }
 }
@@ -66,22 +69,33 @@ pub fn answer_on_link<'a>(
         }
         Ok(admitted) => Ok((call, admitted)),
     };
+    let spoken = framed.version();
     let answered = async move {
         let (call, admitted) = allowed?;
-        carry_out(node, call, admitted).await
+        carry_out(node, spoken, call, admitted).await
     };
     answered.map(|it| it.unwrap_or_else(Answer::TryAgain))
 }
 
-async fn carry_out(node: &Node, call: Call, admitted: Admitted) -> Result<Answer, String> {
+async fn carry_out(
+    node: &Node,
+    spoken: ClusterVersion,
+    mut call: Call,
+    admitted: Admitted,
+) -> Result<Answer, String> {
     // A tool tries every coordinator, and only the leader's line says anything.
     if matches!(call, Call::Execute(_)) && node.reign.borrow().is_none() {
         admitted.pass_over();
         return Err(node.why_not_leading());
     }
-    let answer = answer(node, call).await;
+    let allowed =
+        older_tools::restrict(node.machine.ledger.borrow().state.map(), spoken, &mut call);
+    let answer = match allowed {
+        Ok(()) => answer(node, call).await,
+        Err(refusal) => Ok(Answer::Executed(Err(refusal))),
+    };
     admitted.end(&answer);
-    answer
+    answer.map(|it| older_tools::readable(spoken, it))
 }
 
 pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {

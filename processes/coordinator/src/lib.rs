@@ -41,6 +41,7 @@ mod note_lanes;
 mod note_pace;
 mod notes;
 mod obstacle;
+mod older_tools;
 mod peers;
 mod permits;
 mod probes;

@@ -60,13 +60,15 @@ fn none_is_taken_before_the_upgrade_is_finalized() {
 }
 
 #[test]
-fn the_orders_of_version_7_last_only_until_the_finalize() {
-    let mut state = with_volume(ClusterVersion(7));
-    edit(&mut state, SnapshotEdit::Begin("old".into())).unwrap();
-    edit(&mut state, SnapshotEdit::Name(VolumeId(2))).unwrap();
-    take(&mut state, "new").unwrap();
-    let mut state = with_volume(ClusterVersion(8));
-    assert_eq!(edit(&mut state, SnapshotEdit::Begin("old".into())), Err(Refusal::ToolTooOld));
+fn the_orders_of_version_7_outlast_the_finalize_but_for_a_replicas_moment() {
+    for version in [7, 8] {
+        let mut state = with_volume(ClusterVersion(version));
+        edit(&mut state, SnapshotEdit::Begin("old".into())).unwrap();
+        edit(&mut state, SnapshotEdit::Name(VolumeId(2))).unwrap();
+        take(&mut state, "new").unwrap();
+    }
+    let moment = SnapshotEdit::Begin(format!("{}1", onecopy_wire::snapshot::Snapshot::MOMENT));
+    assert_eq!(edit(&mut with_volume(ClusterVersion(8)), moment), Err(Refusal::ToolTooOld));
 }
 
 #[test]

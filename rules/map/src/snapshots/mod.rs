@@ -18,9 +18,9 @@ use super::{MapState, Refusal, VolumeRef, check_open, clones};
 /// A change to one volume's snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotEdit {
-    /// Lists one of this name as being taken, unless another is. Only until version 8.
+    /// Lists one of this name as being taken, unless another is. Since version 8 only older tools send it.
     Begin(String),
-    /// Every shard has committed its cut, in the term that held the writes for it. Only until version 8.
+    /// Every shard has committed its cut, in the term that held the writes for it.
     Name(VolumeId),
     /// Ends its use, in whichever state it is.
     Delete(VolumeId),
@@ -38,9 +38,9 @@ impl MapState {
         edit: &SnapshotEdit,
         unix_seconds: u64,
     ) -> Result<Volume, Refusal> {
-        // A tool that sends these finds its snapshot by name, and may delete another tool's.
-        let is_outdated = matches!(edit, SnapshotEdit::Begin(_) | SnapshotEdit::Name(_));
-        if is_outdated && self.map.version >= ClusterVersion(8) {
+        // Only a round of an older tool begins a replica's moment so, and it has no token.
+        let is_moment = matches!(edit, SnapshotEdit::Begin(it) if it.starts_with(Snapshot::MOMENT));
+        if is_moment && self.map.version >= ClusterVersion(8) {
             return Err(Refusal::ToolTooOld);
         } else if let SnapshotEdit::Drop(id) = *edit {
             clones::check_drop(&self.map, volume.id, id)?;

@@ -4,6 +4,7 @@
 
 mod flattening;
 mod folding;
+mod singly;
 mod taking;
 mod temporary;
 

@@ -20,18 +20,21 @@ use crate::parallel;
 
 /// Another tool's snapshot that has been under way for this long is taken for abandoned.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3);
+/// From this version on, every coordinator begins and names a group in one order.
+const GROUPS: ClusterVersion = ClusterVersion(8);
 
 impl Snapshots {
     /// Takes a snapshot of each volume under the name beside it, all of one moment. No volume may
     /// be there twice. Gives them in the same order.
     pub fn take(&self, wanted: &[(Volume, String)]) -> Result<Vec<Snapshot>, SnapshotError> {
-        if self.control.map()?.version < ClusterVersion(7) {
+        let version = self.control.map()?.version;
+        if version < ClusterVersion(7) {
             return Err(Refusal::SnapshotsNeedUpgrade.into());
         }
         let give_up = Instant::now() + self.patience;
         let mut spoiled = BTreeSet::new();
         let taken = loop {
-            let ids = self.begin(wanted, give_up, &mut spoiled)?;
+            let ids = self.begin(version, wanted, give_up, &mut spoiled)?;
             let begun = Vec::from_iter(wanted.iter().map(|it| VolumeRef::from(&it.0)).zip(ids));
             let error = match self.cut_and_name(&begun, give_up) {
                 Ok(named) => break Ok(named),
@@ -60,13 +63,18 @@ impl Snapshots {
     /// Waits for its turn at all the volumes. What it gives up of other tools' goes into `spoiled`.
     fn begin(
         &self,
+        version: ClusterVersion,
         wanted: &[(Volume, String)],
         give_up: Instant,
         spoiled: &mut BTreeSet<VolumeId>,
     ) -> Result<Vec<VolumeId>, SnapshotError> {
         let mut first_seen = BTreeMap::new();
         loop {
-            match self.control.begin_snapshots(wanted) {
+            let begun = match version >= GROUPS {
+                true => self.control.begin_snapshots(wanted),
+                false => self.begin_singly(wanted, spoiled),
+            };
+            match begun {
                 Err(ControlError::Refused(Refusal::SnapshotUnderWay(_)))
                     if Instant::now() < give_up => {}
                 begun => return Ok(begun?),
@@ -124,7 +132,10 @@ impl Snapshots {
                 }
             }
         }
-        self.control.name_snapshots(begun.to_vec())?;
+        match map.version >= GROUPS {
+            true => self.control.name_snapshots(begun.to_vec())?,
+            false => self.name_singly(begun)?,
+        }
         Ok(named)
     }
 
