@@ -41,6 +41,8 @@ The first design gave up only stand-ins, right after the archive had taken the n
 A small history that gets through says little about a segment, and a segment that is wrongly given up is a hole. So one rule now covers stand-ins and the files that were due. A refusal lets later files go first,
 and the file counts as archived after eight refusals, with another file taken between each two. An outage counts as one, however long it lasts. Until then the volume keeps the WAL from that segment on.
 
+That lost a segment of which the archive had half ([4105](bugs/4105-half-a-copy-counted-as-archived.md)). So the eight refusals are now for stand-ins alone, and any other file is compared.
+
 ## Logical replication
 
 It ignores timelines. Slots are invalidated and not dropped, as Patroni would make a missing one again, and its consumer would go on.

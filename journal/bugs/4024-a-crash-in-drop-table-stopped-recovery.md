@@ -5,4 +5,4 @@
 - **Cause.** That of [2501](2501-a-crash-in-drop-database-stopped-recovery.md): all dirty buffers were dropped first, and a checkpoint ended before the tables were freed.
   By reading, VACUUM's truncation had it too, as a checkpoint stores its skeleton before it waits for that.
 - **Fix.** The same: while a checkpoint runs, those buffers are written before they are dropped.
-- **Test.** `tests/cases/run 4024`. The truncation has no test.
+- **Test.** `tests/cases/run 4024`. The truncation is [4026](4026-a-skeleton-passed-a-truncation.md).

@@ -149,10 +149,14 @@ fn segments_that_were_due_neither_stop_the_archive_nor_are_lost_to_its_outage() 
     let postgres = Instance::start(&site, FIRST);
     eventually("both are put off", || postgres.log().contains(&format!("may have \"{missed}\"")));
     site.sh(&format!("rm down-{missed}"));
-    eventually("the first is given up", || {
+    let is_due = || {
         archive_all(&site);
-        !site.path(&format!("data-{FIRST}/pg_wal/archive_status/{taken}.ready")).exists()
-    });
+        site.path(&format!("data-{FIRST}/pg_wal/archive_status/{taken}.ready")).exists()
+    };
+    assert!((0..10).all(|_| is_due()), "nothing shows that the archive's copy is whole");
+    site.set(FIRST, RESTORE);
+    site.sql("SELECT pg_reload_conf()");
+    eventually("the first is given up", || !is_due());
     assert_eq!(recovered_words(&site), "early missed taken");
 }
 

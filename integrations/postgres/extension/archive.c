@@ -2,13 +2,19 @@
  * After the volume has gone back, the archive may already have some files that are due: those
  * that the abandoned history went on to archive, and the histories that have stand-ins.  A command
  * that never replaces a file would refuse them for ever, and none says why it fails.  So the
- * archiver goes on without such a file, and gives it up if the archive keeps taking others.
+ * archiver goes on without such a file.  It gives one up only if the archive has the same bytes,
+ * as the archive's may be half a copy, or if it is a stand-in and the archive keeps taking others.
  */
 #include "postgres.h"
 
+#include <unistd.h>
+
+#include "access/xlog.h"
 #include "access/xlog_internal.h"
 #include "access/xlogarchive.h"
-#include "nodes/pg_list.h"
+#include "access/xlogrecovery.h"
+#include "common/archive.h"
+#include "pgstat.h"
 #include "postmaster/pgarch.h"
 #include "storage/fd.h"
 #include "utils/hsearch.h"
@@ -18,7 +24,7 @@
 
 /* It ends up in the file's archive status, which PostgreSQL leaves empty. */
 #define MARK "due when its onecopy volume went back"
-/* An archive that only fails now and then must not cost a file. */
+/* An archive that only fails now and then must not cost a stand-in. */
 #define MOST_REFUSALS 8
 /* While the archive takes nothing, a file is offered as often as PostgreSQL would. */
 #define RETRY_MS 60000
@@ -71,40 +77,89 @@ last_line_has(const char *path, const char *text)
 }
 
 static bool
-may_be_archived(const char *name)
+have_same_bytes(const char *one, const char *other)
 {
-	char		path[MAXPGPATH];
+	FILE	   *files[] = {AllocateFile(one, PG_BINARY_R), AllocateFile(other, PG_BINARY_R)};
+	char		bytes[2][XLOG_BLCKSZ];
+	bool		same = files[0] && files[1];
 
-	snprintf(path, sizeof(path), XLOGDIR "/%s", name);
-	if (IsTLHistoryFileName(name) && last_line_has(path, STAND_IN))
-		return true;
-	StatusFilePath(path, name, ".ready");
-	return last_line_has(path, MARK);
+	while (same && !feof(files[0]))
+	{
+		size_t		size = fread(bytes[0], 1, XLOG_BLCKSZ, files[0]);
+
+		same = fread(bytes[1], 1, XLOG_BLCKSZ, files[1]) == size && memcmp(bytes[0], bytes[1], size) == 0 &&
+			!ferror(files[0]) && !ferror(files[1]);
+	}
+	for (int i = 0; i < lengthof(files); i++)
+		if (files[i])
+			FreeFile(files[i]);
+	return same;
 }
 
-bool
-put_off(const char *name)
+static bool
+archive_has_same(const char *name, const char *path)
+{
+	/* A start after a crash removes files of this name. */
+	const char *copy = XLOGDIR "/xlogtemp.archived";
+	char		first[MAXFNAMELEN];
+	char	   *command;
+	bool		same;
+
+	if (recoveryRestoreCommand[0] == '\0')
+		return false;
+	XLogFileName(first, 0, 0, wal_segment_size);
+	command = BuildRestoreCommand(recoveryRestoreCommand, copy, name, first);
+	unlink(copy);
+	fflush(NULL);
+	same = system(command) == 0 && have_same_bytes(path, copy);
+	unlink(copy);
+	pfree(command);
+	return same;
+}
+
+static int
+count_refusal(const char *name)
 {
 	HASHCTL		about = {.keysize = MAX_XFN_CHARS + 1, .entrysize = sizeof(Refused)};
 	Refused    *file;
 	bool		is_known;
 
-	if (!may_be_archived(name))
-		return false;
 	if (!refused)
 		refused = hash_create("refused files", 16, &about, HASH_ELEM | HASH_STRINGS);
 	file = hash_search(refused, name, HASH_ENTER, &is_known);
 	file->refusals = is_known ? file->refusals + (file->archived_then != archived) : 1;
 	file->archived_then = archived;
 	file->at = GetCurrentTimestamp();
-	if (file->refusals < MOST_REFUSALS)
+	return file->refusals;
+}
+
+bool
+put_off(const char *name)
+{
+	char		path[MAXPGPATH];
+	char		status[MAXPGPATH];
+	bool		is_stand_in;
+	int			refusals;
+
+	snprintf(path, sizeof(path), XLOGDIR "/%s", name);
+	StatusFilePath(status, name, ".ready");
+	is_stand_in = IsTLHistoryFileName(name) && last_line_has(path, STAND_IN);
+	if (!is_stand_in && !last_line_has(status, MARK))
+		return false;
+	refusals = count_refusal(name);
+	if (is_stand_in ? refusals >= MOST_REFUSALS : archive_has_same(name, path))
 	{
-		ereport(LOG, errmsg("onecopy: the archive may have \"%s\" from before the volume went back, so later files go first", name));
+		ereport(LOG, errmsg("onecopy: the archive has \"%s\" from before the volume went back, so that counts as archived", name));
+		XLogArchiveForceDone(name);
+		VolumeSaveFiles(false);
 		return true;
 	}
-	ereport(WARNING, errmsg("onecopy: the archive takes other files but not \"%s\", so that counts as archived", name));
-	XLogArchiveForceDone(name);
-	VolumeSaveFiles(false);
+	if (!is_stand_in)
+		pgstat_report_archiver(name, true);
+	ereport(is_stand_in ? LOG : WARNING,
+			errmsg("onecopy: the archive may have \"%s\" from before the volume went back, so later files go first", name),
+			is_stand_in ? 0 : errhint("WAL is kept from there on. Set restore_command, so that the copies are compared, "
+									  "or move the archive's copy away."));
 	return true;
 }
 

@@ -15,6 +15,7 @@
 #include "catalog/pg_subscription_d.h"
 #include "catalog/pg_tablespace_d.h"
 #include "replication/slot.h"
+#include "replication/walreceiver.h"
 #include "storage/fd.h"
 #include "utils/guc.h"
 #include "utils/relmapper.h"
@@ -112,6 +113,18 @@ stop_subscriptions(void)
 			errhint("Copy their tables anew. Then run ALTER SYSTEM RESET " WORKERS ", and restart."));
 }
 
+/* WAL from an archive does not count, as that lacks the end of what consumers have had. */
+static bool
+has_streamed_past(XLogRecPtr point)
+{
+	XLogRecPtr	senders_end;
+
+	SpinLockAcquire(&WalRcv->mutex);
+	senders_end = WalRcv->latestWalEnd;
+	SpinLockRelease(&WalRcv->mutex);
+	return senders_end > point;
+}
+
 /* All of this is stored before the new timeline counts, and may be repeated until then. */
 void
 prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end)
@@ -119,8 +132,8 @@ prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end)
 	Branch		branch = onecopy_branch(agent);
 	char		segment[MAXFNAMELEN];
 
-	/* A standby that got more WAL has caught up with a history that others share. */
-	if (branch.parent == 0 || (access(STANDBY_SIGNAL_FILE, F_OK) == 0 && end > branch.end))
+	/* A standby that got more WAL from a server has caught up with a history that others share. */
+	if (branch.parent == 0 || (end > branch.end && has_streamed_past(branch.end)))
 		return;
 	ereport(LOG, errmsg("onecopy: the volume has gone back to %X/%X, or is a copy, so a new timeline begins",
 						LSN_FORMAT_ARGS(end)));

@@ -13,7 +13,7 @@ use onecopy_cluster::Control;
 use super::blocks::Blocks;
 use super::claim::Claim;
 use super::copy::{self, Kinship, Role};
-use super::head::Label;
+use super::head::{Head, Label};
 use super::layout::{CONTROL, children};
 use super::marks::{self, Outside};
 use super::room;
@@ -31,8 +31,8 @@ const NO_INSTANCE: &str = "the volume holds no whole instance of PostgreSQL; one
 /// Without a `role`, a copy of another volume gets the one that is safe.
 pub fn rebuild(cluster: &Path, name: &str, directory: &Path, role: Option<Role>) -> Result<()> {
     let file = ClusterFile::load(cluster)?;
-    if rebuild_as(cluster, &file, name, directory, role)? == Role::Separate {
-        copy::recover()?;
+    if let (Role::Separate, head) = rebuild_as(cluster, &file, name, directory, role)? {
+        copy::recover(&head)?;
         let (volume, version) =
             (attach(&file, name, Access::Inspect)?, Control::new(&file).map()?.version);
         copy::give_new_identity(&mut Blocks::new(&volume, &Space::open(&volume, version)?)?)?;
@@ -55,7 +55,7 @@ fn rebuild_as(
     name: &str,
     directory: &Path,
     role: Option<Role>,
-) -> Result<Role> {
+) -> Result<(Role, Head)> {
     let (about, map) = (Control::new(file).volume(name)?, Control::new(file).map()?);
     fs::create_dir_all(directory).with_context(|| format!("cannot make {directory:?}"))?;
     ensure!(fs::read_dir(directory)?.next().is_none(), "{directory:?} is not empty");
@@ -93,13 +93,20 @@ fn rebuild_as(
     point_at(cluster, file, name)?;
     // An earlier release's skeleton does not say how many rollbacks its instance has seen.
     let has_gone_back = kinship != Kinship::Own || skeleton.lineage.is_none() && run.rollbacks > 0;
+    if has_gone_back && kinship == Kinship::Own {
+        println!(
+            "An earlier release ran it last, and the volume has been rolled back at some time, so \
+             the first start will make its logical slots invalid and turn its subscriptions off. \
+             If it has run since that rollback, first start this release in its old directory."
+        );
+    }
     run.origin = Origin { has_gone_back, is_separating: role == Role::Separate };
     run.save_with(&Progress { builder: Some(volume.id()), ..Progress::at_start(&losses) })?;
     // It comes last, as PostgreSQL could then start, and must not without its role.
     super::write_control(&head)?;
     rustix::fs::syncfs(File::open(".")?)?;
     volume.close();
-    Ok(role)
+    Ok((role, head))
 }
 
 /// Does what the first start with the extension would, and adds the settings for it.

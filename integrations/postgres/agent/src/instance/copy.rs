@@ -12,7 +12,7 @@ use onecopy_wire::map::{ClusterMap, Volume};
 
 use super::REBUILD;
 use super::blocks::Blocks;
-use super::head::Label;
+use super::head::{Head, Label};
 use super::layout::{Kind, SLOTS, WAL, children, kind, unless_missing};
 use super::run::Run;
 use super::settings::{include_others, postgres, set, setting};
@@ -196,10 +196,16 @@ impl Role {
 }
 
 /// Brings the working directory's instance to a clean stop, with no network and no background process.
-pub fn recover() -> Result<()> {
+pub fn recover(head: &Head) -> Result<()> {
     // This host may have less memory than the original's.
-    let small = ["--single", "--shared_buffers=128MB", "--huge_pages=off"];
-    let output = postgres(&small, &["template0"], &[(SEPARATING, "1")])?;
+    let mut options = vec!["--single", "--shared_buffers=128MB", "--huge_pages=off"];
+    let needed = head.recovery_options();
+    // Its settings lie outside the directory, or include a file that this host has yet to get.
+    if setting("port")?.is_none() {
+        options.extend(["--config_file=/dev/null", "--shared_preload_libraries=onecopy"]);
+        options.extend(needed.iter().map(String::as_str));
+    }
+    let output = postgres(&options, &["template0"], &[(SEPARATING, "1")])?;
     let log = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "PostgreSQL could not recover the copy:\n{}", log.trim());
     Ok(())

@@ -19,6 +19,9 @@ const REDO: usize = 40;
 const TIMELINE: usize = 48;
 /// Where it has the timeline of the point that recovery must reach.
 const RECOVERY_TIMELINE: usize = 144;
+/// Where it has `max_prepared_transactions` and `track_commit_timestamp`.
+const MOST_PREPARED: usize = 192;
+const TRACKS_COMMITS: usize = 200;
 /// Where it has the checksum of all before.
 const CHECKSUM: usize = 288;
 /// The states after a clean stop of a primary and of a standby.
@@ -66,6 +69,16 @@ impl Head {
     /// The instance has left all timelines before this one.
     pub fn latest_timeline(&self) -> u32 {
         self.timeline().max(u32::from_ne_bytes(self.control_field(RECOVERY_TIMELINE)))
+    }
+
+    /// Options that give a recovery the settings which its WAL was written with.
+    pub fn recovery_options(&self) -> [String; 2] {
+        let most_prepared = u32::from_ne_bytes(self.control_field(MOST_PREPARED));
+        let [tracks_commits] = self.control_field(TRACKS_COMMITS);
+        [
+            format!("--max_prepared_transactions={most_prepared}"),
+            format!("--track_commit_timestamp={tracks_commits}"),
+        ]
     }
 
     /// Gives `pg_control` another identifier of the system, which is its first field.

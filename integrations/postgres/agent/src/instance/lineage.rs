@@ -48,7 +48,11 @@ impl Lineage {
                 Some(_) => run.rollbacks.saturating_sub(1),
                 None => run.rollbacks + u64::from(!is_home),
             };
-            steps.clamp(1, MOST_GUESSED_STEPS)
+            // The original may have been rolled back since this copy was taken.
+            let original = skeleton.home.filter(|it| !is_home && it.0 == run.volume.0);
+            let since =
+                original.map(|it| map.volumes.rollbacks(it.1).saturating_sub(old.rollbacks));
+            (steps.max(1) + since.unwrap_or(0)).min(MOST_GUESSED_STEPS)
         } else {
             0
         };
