@@ -3,7 +3,7 @@
 mod common;
 
 use std::io::{Read, Write};
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::time::Duration;
@@ -383,6 +383,8 @@ fn write_and_leave(mut client: NbdClient, byte: u8) {
         client.send(WRITE, 0, (block * BLOCK_SIZE) as u64, BLOCK_SIZE, &[byte; BLOCK_SIZE]);
     }
     client.send(DISCONNECT, 0, 0, 0, &[]);
+    // A close alone is no hang-up while a child that another test has just forked shares the socket.
+    client.0.shutdown(Shutdown::Both).unwrap();
 }
 
 #[test]

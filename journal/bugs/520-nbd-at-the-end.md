@@ -28,3 +28,6 @@ Every other connection, after it has read requests and before it starts them, lo
 **What lost,** on paper. Finishing the writes of every client that hangs up would let a killed one keep its place through an outage, which is [888](888-hung-up-connections.md).
 
 **Cost.** Three more descriptors for a connection, and one `poll` for each batch of requests if there are several connections. That was not timed. A parting write to a shard that is out holds up all of the gateway's requests.
+
+**A failure by chance.** The first of those tests failed once while it shared a process with others. It hung up by closing its socket. A child that another test has just forked shares that socket until its `exec`,
+so the gateway could see the hang-ups late, or in the other order. That was found by reading. The test now shuts the socket down, which no copy delays, and demands the same.
