@@ -39,6 +39,8 @@ pub trait ServerNet: CopyObserver {
     fn end_when_dead(&mut self, conn: ConnId);
     /// A number that nodes' connections share if their credentials have one name.
     fn credential_of(&self, conn: ConnId) -> Option<usize>;
+    /// Whether the node's library is of a release whose handles outlive a rollback.
+    fn ignores_rollbacks(&self, conn: ConnId) -> bool;
     /// Whether a node has left so much unread that no more blocks should wait for it.
     fn is_behind(&mut self, conn: ConnId) -> bool;
     /// Keeps a link with this lane of a server from now on. The lower id dials, with `route`.

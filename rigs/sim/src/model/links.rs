@@ -176,6 +176,11 @@ impl ServerNet for ServerWires<'_> {
         self.world.end_when_dead(conn.into());
     }
 
+    /// Every simulated node is of this build, whatever version it speaks.
+    fn ignores_rollbacks(&self, _: ConnId) -> bool {
+        false
+    }
+
     fn is_behind(&mut self, conn: ConnId) -> bool {
         let is_open = self.links.role(conn.into()).is_some();
         is_open && self.world.network.backlog(conn.into()) > self.world.config.backed_up_peer_bytes

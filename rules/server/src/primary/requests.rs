@@ -38,7 +38,9 @@ impl Primary {
         if let Action::ReadAt(read) = request.action {
             return self.read_at(cx, caller, read, request.volumes_revision);
         }
-        let refusal = refusal(cx, &request).or_else(|| self.admit_attached(cx, caller, &request));
+        let refusal = refusal(cx, &request)
+            .or_else(|| refusal_of_older(cx, caller, &request))
+            .or_else(|| self.admit_attached(cx, caller, &request));
         match (request.action, refusal) {
             // Not even a receipt answers a write that has to wait.
             (_, Some(Reply::Busy)) => cx.turn_away(caller, Reply::Busy),
@@ -106,4 +108,18 @@ fn refusal(cx: &Cx<'_>, request: &Request<'_>) -> Option<Reply<'static>> {
         None => Failure::UnknownVolume,
     };
     Some(if is_behind { Reply::Busy } else { Reply::Failed(failure) })
+}
+
+/// An older library would go on from its caches after a rollback, so for it the volume is gone.
+/// An attached one has been shut out, or is the tool that rolls back.
+fn refusal_of_older(
+    cx: &mut Cx<'_>,
+    caller: Caller,
+    request: &Request<'_>,
+) -> Option<Reply<'static>> {
+    let (sender, known) = (caller.sender, (request.addr.volume(), request.volumes_revision));
+    let has_outlived = request.generation.is_none()
+        && cx.net.ignores_rollbacks(sender.conn)
+        && cx.host.nodes.histories.has_outlived(sender.node, known, &cx.host.volumes);
+    has_outlived.then_some(Reply::Failed(Failure::UnknownVolume))
 }

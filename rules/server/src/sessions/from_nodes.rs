@@ -140,6 +140,7 @@ impl Shards {
             }
             ToServer::Goodbye => {
                 self.disconnect(cx, sender.conn);
+                cx.host.nodes.histories.forget(sender.node);
                 cx.host.nodes.reach.note_goodbye(sender.node, &cx.host.volumes);
                 for primary in self.primaries() {
                     primary.on_hello(cx, sender.node, sender.lane);

@@ -1,0 +1,9 @@
+# 4081: on servers of 0.6.0, a write lands after a rollback
+
+**Found by** an independent test of the fix of 2313 and 3004. A node of this release was frozen with 16 writes under way, while 0.6.0's command rolled back a cluster of 0.6.0's servers. All 16 landed when it woke. None does with this release's servers.
+
+**Cause.** A node ends a handle once it hears of the rollback, and relies on the primary to turn it away until then. A primary of 0.6.0 does not.
+
+**Open.** No fix was tried. A node that has lost its session with such a primary could hold its writes until it has heard from the coordinators. That would stop writes while those are out, so it needs a design and the simulator. Upgrade the servers before a rollback.
+
+**Test.** snapshots/write_lands_after_a_rollback_on_older_servers.py, which is expected to fail.
