@@ -17,7 +17,7 @@ ext4 lost every file that it synced afterwards (3004, 3501), SQLite dropped a co
 
 **A gateway's clients** outlive it, so its note has the volume's id, its count and the digest of losses. A shared gateway now keeps a note too.
 
-**Older libraries** cannot be told. A rollback is refused while the coordinators see one connected. One that is cut off from them all is not seen.
+**Older libraries** cannot be told. A rollback is refused while the coordinators see one connected. One that is cut off from them all is not seen, so [primaries refuse it](bugs/4082-a-rollback-overlooked-an-older-library.md) afterwards. A dead host stays listed, so [the operator can vouch for it](bugs/4083-a-dead-host-barred-rollbacks.md).
 
 ## Options that lost
 

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::global::Global;
 use crate::output::{confirm, or_dash, remark, size, table};
+use crate::volume::older_libraries::OlderLibraries;
 use crate::volume::{date, rollback};
 
 /// How long a command goes on without progress. It covers a few failovers.
@@ -46,6 +47,8 @@ pub enum Command {
         yes: bool,
         #[command(flatten)]
         flags: rollback::Flags,
+        #[command(flatten)]
+        older: OlderLibraries,
     },
     /// Delete a snapshot. To finish an interrupted deletion, run it again
     Delete {
@@ -95,8 +98,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
     match command {
         Command::Create { names } => create(&file, names, global),
         Command::List { volume } => list(&file, volume, global),
-        Command::Rollback { name: Name { volume, snapshot }, yes, flags } => {
-            rollback::run(&file, &format!("{volume}@{snapshot}"), (&flags, yes), global)
+        Command::Rollback { name: Name { volume, snapshot }, yes, flags, older } => {
+            rollback::run(&file, &format!("{volume}@{snapshot}"), (&flags, older, yes), global)
         }
         Command::Delete { name, yes } => delete(&file, &name, yes, global),
     }

@@ -20,4 +20,4 @@ A slot is reused after two commits, so a slow reader without a lock might never 
 
 **Cost.** A new layout. No commit is fast between the upgrade and its finalize, nor one that changes about half of a small database. A stored journal right after a faster commit may take one more write of the control block. Each saved or new block gets a CRC-32C. Speed was not measured.
 
-**Left.** A volume that is shrunk to less than twice its database may lose the end of a dead writer's journal.
+**Left.** A volume that is shrunk to less than twice its database could lose the end of a dead writer's journal, which is [4080](4080-a-shrink-cut-off-a-hot-journal.md).

@@ -7,7 +7,7 @@ mod destination;
 mod export;
 mod import;
 mod lost_mark;
-mod older_libraries;
+pub mod older_libraries;
 mod raw;
 mod replicate;
 mod rewriter;
@@ -16,6 +16,7 @@ mod room;
 mod show;
 mod shrink;
 mod source;
+mod sqlite_shrink;
 mod stream;
 mod verify;
 
@@ -283,7 +284,7 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
                 shrink::clear_for_growth(&file, &control, &volume)?;
             } else if blocks < volume.blocks {
                 global.require(Right::Administer, "changing the cluster by discarding blocks")?;
-                older_libraries::refuse_shrink(&file, &volume)?;
+                sqlite_shrink::check(&file, &volume, blocks)?;
             }
             let resized = resize(&control, &volume, blocks, yes)?;
             ("resized", shrink::finish(&file, &control, resized)?)

@@ -1,22 +1,27 @@
-//! Refuses what would harm a database that links a library of 0.6.0 or earlier.
-
-use std::time::Duration;
+//! Refuses a rollback that would harm a database that links a library of 0.6.0 or earlier.
 
 use anyhow::{Result, ensure};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_map_rules::upgrade::{Holdout, describe};
-use onecopy_wire::map::Volume;
 use onecopy_wire::version::{ClusterVersion, Party};
 
 /// From this one on, a library fails its handles after a rollback.
 const KNOWS_HISTORIES: ClusterVersion = ClusterVersion(8);
-/// How an SQLite database begins while 0.6.0 has its last commit only at the volume's far end.
-const COMMIT_AT_THE_END: &[u8] = b"onecopy sqlite\n\x03";
-/// A shrink goes on without a shard. The extension then reports any commit that it has cut off.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args, Clone, Copy)]
+pub struct OlderLibraries {
+    /// Vouch that every listed library of 0.6.0 or earlier has stopped, as when its host has died
+    // The coordinators list a dead host's links for many minutes; no gain was measured. Off, as a host
+    // that is only cut off looks the same. See journal/handles-and-histories.md.
+    #[arg(long)]
+    older_libraries_stopped: bool,
+}
 
 /// Call it before an open volume goes back. The coordinators cannot tell which volumes a library has open.
-pub fn refuse_rollback(file: &ClusterFile, name: &str) -> Result<()> {
+pub fn refuse_rollback(file: &ClusterFile, name: &str, word: OlderLibraries) -> Result<()> {
+    if word.older_libraries_stopped {
+        return Ok(());
+    }
     let control = Control::new(file);
     let mut builds = control.builds(&control.coordinators());
     builds.retain(|(party, it)| matches!(party, Party::Client(..)) && it.newest < KNOWS_HISTORIES);
@@ -24,20 +29,9 @@ pub fn refuse_rollback(file: &ClusterFile, name: &str) -> Result<()> {
     let older = Vec::from_iter(older);
     ensure!(
         older.is_empty(),
-        "an older library would not notice that {name} has gone back, and may have it open; {}, or stop it",
+        "an older library would not notice that {name} has gone back, and may have it open; {}, \
+         or stop it. If its host has died, add --older-libraries-stopped",
         describe(&older)
-    );
-    Ok(())
-}
-
-/// Call it before a volume shrinks.
-pub fn refuse_shrink(file: &ClusterFile, volume: &Volume) -> Result<()> {
-    let first = crate::block::open_again(file, volume)?.with_timeout(LOOK_TIMEOUT).scan(0);
-    ensure!(
-        !first.is_ok_and(|it| it.starts_with(COMMIT_AT_THE_END)),
-        "the end of {} has the last commit of an SQLite extension of 0.6.0; stop that writer, read \
-         the database once with a credential that may write, and repeat this",
-        volume.name
     );
     Ok(())
 }

@@ -17,6 +17,7 @@ use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 use roaring::RoaringTreemap;
 use serde::Serialize;
 
+use super::older_libraries::OlderLibraries;
 use super::replicate::OWN_MOMENT;
 use super::rewriter::{Closer, Rewriter, is_disk_full, volumes_of};
 use super::show::{date, ensure_none_lost};
@@ -53,7 +54,7 @@ struct RolledBack {
 pub fn run(
     file: &ClusterFile,
     name: &str,
-    (flags, is_agreed): (&Flags, bool),
+    (flags, older, is_agreed): (&Flags, OlderLibraries, bool),
     global: &Global,
 ) -> Result<()> {
     global.require(Right::Administer, "rolling a volume back")?;
@@ -67,7 +68,7 @@ pub fn run(
         confirm(&format!("Discard all that was written to {} since {name}?", volume.name))?;
     }
     if closure.is_none_or(|it| it.snapshot.is_none()) {
-        older_libraries::refuse_rollback(file, &volume.name)?;
+        older_libraries::refuse_rollback(file, &volume.name, older)?;
         room::check_rollback(file, &volumes, volume, snapshot)?;
     }
     let access = if closure.is_some() { Access::TakeOver } else { Access::Exclusive };

@@ -96,7 +96,10 @@ fn a_journal_that_it_cannot_make_out_must_be_rolled_back_first() {
     signal(writer.pid(), Signal::KILL);
     let volume = cluster.client(0).volume("db").unwrap();
     // The last byte of the magic number, and one that the first record's checksum samples.
-    for (block, at) in [(JOURNAL, 7), (JOURNAL + 1, 4 + BLOCK_SIZE - 200)] {
+    for (block, at, cause) in [
+        (JOURNAL, 7, "must be rolled back"),
+        (JOURNAL + 1, 4 + BLOCK_SIZE - 200, "lacks blocks of the journal"),
+    ] {
         let mut bytes = *volume.read(block).unwrap();
         let mut flip = || {
             bytes[at] ^= 1;
@@ -104,7 +107,7 @@ fn a_journal_that_it_cannot_make_out_must_be_rolled_back_first() {
         };
         flip();
         let said = reader.run("SELECT sum(balance) FROM accounts;");
-        assert!(said.contains("must be rolled back") && said.contains("I/O error"), "{said}");
+        assert!(said.contains(cause) && said.contains("I/O error"), "{said}");
         flip();
     }
     assert_sound(&mut Shell::open(cluster.file_path()));

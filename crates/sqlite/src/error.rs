@@ -27,6 +27,11 @@ pub enum Error {
          loss; go back to a snapshot or a backup"
     )]
     CommitMissing,
+    #[error(
+        "the volume lacks blocks of the journal that would undo a failed transaction, as after a \
+         shrink or an accepted loss; go back to a snapshot or a backup"
+    )]
+    JournalMissing,
     #[error("cannot keep this transaction's pages in a temporary file; set TMPDIR: {0}")]
     Copy(std::io::Error),
     #[error(

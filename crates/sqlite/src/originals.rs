@@ -32,6 +32,9 @@ pub struct Originals<'a> {
 impl<'a> Originals<'a> {
     pub fn open(volume: &'a Volume, journal_length: u64) -> Result<Self> {
         let header = volume.scan(File::Journal.block(0))?;
+        if header.iter().all(|&byte| byte == 0) {
+            return Err(Error::JournalMissing);
+        }
         let [checksum_seed, pages, sector_size, page_size] =
             [0, 1, 2, 3].map(|index| word(&header[OPENING.len() + index * WORD..]));
         let (offset, page_size) = (u64::from(sector_size), u64::from(page_size));
@@ -69,9 +72,21 @@ impl<'a> Originals<'a> {
         match u64::from(number).checked_sub(1) {
             Some(index) if index == LOCK_BYTE / self.page_size => Ok(None),
             Some(index) if sum == checksum => Ok(Some((index * self.page_size, page))),
-            _ => Err(Error::HotJournal),
+            _ => Err(Error::JournalMissing),
         }
     }
+}
+
+/// Fails if the header is gone, or `with_records` any of those. SQLite would take such a gap for the
+/// journal's end, and leave the rest of the transaction standing.
+pub fn require_whole(volume: &Volume, journal_length: u64, with_records: bool) -> Result<()> {
+    let mut originals = match Originals::open(volume, journal_length) {
+        // Only SQLite can judge a header of another form.
+        Err(Error::HotJournal) => return Ok(()),
+        opened => opened?,
+    };
+    while with_records && originals.next_page()?.is_some() {}
+    Ok(())
 }
 
 fn word(bytes: &[u8]) -> u32 {

@@ -14,6 +14,7 @@ use onecopy_inspect::{Lister, Snapshots};
 pub use self::pair::OWN_MOMENT;
 use self::pair::Pair;
 use super::PRIMARY_TIMEOUT;
+use super::older_libraries::OlderLibraries;
 use crate::global::Global;
 use crate::output::{confirm, remark};
 
@@ -40,6 +41,8 @@ pub struct Options {
     // site. Give it for one round by hand. See journal/bugs/3006-the-move-back-overwrote-the-live-site.md.
     #[arg(long, short)]
     yes: bool,
+    #[command(flatten)]
+    older: OlderLibraries,
 }
 
 /// `None` ends the repeating for good.

@@ -105,7 +105,7 @@ impl Pair {
                 anyhow::Ok(question.is_some())
             };
             check(&mut pairing)?;
-            older_libraries::refuse_rollback(&other, name)?;
+            older_libraries::refuse_rollback(&other, name, options.older)?;
             let mut replica = closer.close(CloseFor::Holding, Access::Exclusive)?;
             // Only now can no more writes come.
             replica.begin_or_give_up(|it| {

@@ -14,7 +14,7 @@ use crate::error::{Error, Result};
 use crate::lock::Lock;
 use crate::ring::{self, Ring};
 use crate::snapshot::{Snapshot, Stored};
-use crate::vacancy;
+use crate::{originals, vacancy};
 
 /// Where a database's header says which kind of journal it has.
 const FORMATS: Range<usize> = 18..20;
@@ -119,12 +119,27 @@ impl Database {
                 None => into[in_buffer].copy_from_slice(&self.load(file, index)?[in_block]),
             }
         }
+        if (file, offset) == (File::Journal, 0) && present > 0 && self.unsent(file).is_none() {
+            self.check_hot_journal()?;
+        }
         // The length may be that of a later transaction, if the lock was broken.
         if present < into.len() {
             self.lock.confirm_lengths()?;
         }
         into[present..].fill(0);
         Ok(present == into.len())
+    }
+
+    /// SQLite reads a journal's start to see whether it is hot, and again as it begins to roll it back.
+    fn check_hot_journal(&self) -> Result<()> {
+        if !self.lock.lock_entry().has_hot_journal() {
+            return Ok(());
+        }
+        let is_recovering = self.lock.lock_entry().is_recovering();
+        let checked =
+            originals::require_whole(&self.volume, self.length(File::Journal), is_recovering);
+        // Otherwise blocks that a successor has overwritten would pass for missing.
+        checked.or_else(|error| self.lock.confirm().and(Err(error)))
     }
 
     /// The block that has a page of the database, unless the page is being written or is an old one.

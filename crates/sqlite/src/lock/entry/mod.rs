@@ -245,7 +245,7 @@ impl LockEntry {
         }
     }
 
-    pub(in crate::lock) fn has_hot_journal(&self) -> bool {
+    pub fn has_hot_journal(&self) -> bool {
         self.control.has_hot_journal()
     }
 
