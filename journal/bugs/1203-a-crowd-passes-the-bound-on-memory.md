@@ -33,7 +33,7 @@ In one full run of the tests at e0f0133f, the starved form failed: a server peak
 
 ## The 3 MiB
 
-A sampling allocator followed the servers through six runs, on a host that withheld a third of its time. None passed 178 MiB, and a run without it had 184. So the overrun itself was not seen again.
+A sampling allocator followed the servers through six runs, on a host that withheld a third of its time. By mistake, 12 to 15 busy loops of earlier runs shared their core too. None passed 178 MiB, and a run without it had 184. So the overrun itself was not seen again.
 The peak rose with the writes that got through, and these parts grew with them:
 
 | what | at the peak | change |
