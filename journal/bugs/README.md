@@ -19,7 +19,10 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 127 | A mirror takes over, answers a read, and is lost before its term has begun. After `declare-lost --accept-data-loss`, [a write that it had dropped appears](127-a-merge-revives-dropped-writes.md). | Check the databases afterwards. |
 | 3603 | After an accepted loss, a clone may show the original's later blocks. | Check or replace the clones after an accepted loss. |
 | 3602 | A passing read fault of both disks can cost a snapshot a block. | Export the snapshots that matter. |
-| 4045 | After an accepted loss, an idle clone can lose blocks whose bytes are not in doubt. | Copy them back with `recover --save` and `write`. |
+| 4104 | Without a `restore_command`, PostgreSQL can still use a timeline twice, as after a crash in its first start after a rollback. Its archive then stops, and an old standby can confirm commits that it lacks. | Set that command, and make the standbys of an abandoned history anew. |
+| 4103 | The first `rebuild` after an upgrade from 0.6.0 makes logical slots invalid, if the volume was ever rolled back or promoted. | Start the instance once in its old directory first. |
+| 4081 | On servers of 0.6.0, a write that was under way can land after a rollback. | Upgrade the servers before a rollback. |
+| 4082 | A paused library of 0.6.0 can miss a rollback if its servers restart too, and then destroy later writes. | Stop or upgrade every older library before a rollback. |
 | 3102 | Before the finalize, a lone disk with data of 0.4.0 can acknowledge a spoiled write. | Finalize the upgrade, and restart the servers. |
 
 ## Security
@@ -47,7 +50,6 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 2103, 3507 | A server exits, as it takes its dead predecessor for a copy, or two spoiled writes for a restored backup. | Have a supervisor start it again. |
 | 2902, 2909 | Discards after a snapshot, or a mirror's stalled disk, take a server past its bound on memory. | Leave a container room above the bound. |
 | 2903, 2906, 2307 | Scattered blocks, as snapshots and clones have, and empty snapshots cost far more memory than the manual says. | Allow 340 bytes for such a block, and with two tiers 0.6 MiB for a snapshot. |
-| 4023 | `rebuild --separate` fails if PostgreSQL's settings lie outside its directory. | Keep them in the directory. |
 | 4043 | A running export or import fails at its end if all coordinators were replaced meanwhile. | Run it again. |
 
 ## Calls that wait over 5 s, or fail
@@ -102,5 +104,9 @@ No answer is wrong.
 - **1290.** A lone disk that spoils a write [can lose that block](1290-a-deleted-volume-hid-a-spoiled-write.md), if another volume is deleted and the server restarts meanwhile. That is left only for a server with data from 0.4.0 or earlier, until its first start after `upgrade finalize`.
 - **On a crowded host,** a server whose syncs take 25 ms longer than a partner's [may be put out as `disk-slow`](../release-check-of-0.6.0.md#after-the-last-fixes) while volumes are made in a stream.
 - **1203.** Under 300 nodes, a server that was starved of CPU once passed its [bound on memory](../../docs/load.md#memory) by 3 MiB. Its test fails when that recurs. Leave a container some room above the bound.
+- **By reading,** these fixes leave a rest. [2603](2603-nbd-map-deadlocks-after-a-growth.md): an outage that begins inside the resize can still hang the device. [3508](3508-a-gap-outlasted-its-cause.md): a gap in the segment where recovery starts needs a restart.
+  [4040](4040-a-loss-made-zeros-of-a-flattened-clone.md): a clone that was flattened before version 8 can still read as zeros after an accepted loss. [4044](4044-a-fold-without-a-mirror-cost-a-clone.md) protects only snapshots that a clone reads through.
+  [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
+- **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It may be 3303.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
 - **A server that had been lossy took its shards back,** and one node's calls [waited 3.2 s](../promise-check-15.md#what-failed). It did not recur in 24 further spells.

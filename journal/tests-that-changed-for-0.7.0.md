@@ -1,0 +1,69 @@
+# The tests that changed for 0.7.0
+
+A fault test may be replaced only by one as strict. These verdicts come from an independent reading of each diff from a05a1e4f to 8a847f6a.
+Nothing was run for it. No test or case was dropped without an heir, and no seed changed. Of the cases that only moved to `fixed.txt`, a sample was read.
+
+## Weaker in some respect
+
+| test | what it no longer shows | why, and what stands in for it |
+|---|---|---|
+| `pg_asynchronous_commits_leave_late.py` (830) | That ten rounds in a row hold. A late round is dropped, however late, if a flush beside it took 80 ms. The text says 0.1 s, but the probe times its own sleep too. Twenty rounds may be dropped. | The test was wrong to blame a stalled disk, but the excuse is wider than the stall. A steady delay still fails. |
+| `a_flatten_does_not_count_on_a_write_that_a_failover_may_undo` | That the wait for a block's write is needed. Its guard now also switches off the wait for the seal, and any failure of `Progress` counts. | With the guard on it is as before. The new verdict fits the seal. |
+| `one_that_is_killed_bars_everyone_through_a_restart…` | That the node which lived through the rollback reads right. A new node reads. | Its handle ends by design, but the node could open another. |
+| The simulator's snapshots and rollbacks, and two tests of `history::snapshots` | Version 7's orders under faults. They are still taken until the finalize. | Two tests of the map's rules give some of them, with no faults. |
+| `a_round_that_stopped_in_its_shrink…` | A replica that 0.6.0 left smaller than its moment. | 0.7.0 cannot make that state, but an upgrade can inherit it. The heir shrinks beside a dead server, and 2402's cases kill the round. |
+| `a_salvage_opens_it_without_a_block_that_is_lost_for_good` | That a promotion stays closed over a lost block until `--salvage`. | The promise changed: a proven loss opens, exits 1 and keeps its moment. An absent holder still stops it. |
+| `stale_site_overwrites_a_newer_volume.py` (3504), unchanged | That the count of promotions refuses the stale site. It lacks `--yes`, so the new question alone would pass it. | A test of the map's rules shows the count. |
+| The cases of 2404, 2409 and 2603 | Anything in CI, as they are in `slow.txt`. | That of 2404 and two of 2409's three had not been seen to hold. |
+
+## As strict
+
+- **`--shared`, `--yes` and `--accept-data-loss` in set-ups** give what the old default gave. Neither `chaos` nor `promise-check` runs a gateway with the new default.
+- **Handles are opened again after a rollback** in `chaos`, `promise-check` and case 2313, on the same node. `snapshots::handles` and `setbacks` demand that the old ones fail.
+- **`delete_under_a_write`** waits 5 ms, so that its write arrives before the settle. That is a race of the set-up, and every assertion stays.
+- **The simulator** judges `HolderAway` as it did `Corrupt`. Its rollback and `hands_back_late` keep their faults.
+- **`small_accounts`** has padding, so that its commit still stores no journal. **Case 3013** follows the manual.
+- **`an_order_is_stale_only_if…`** takes another order for its sample, and a new test has the old one.
+- **The tests of stored revocations** remove `revoked.txt`, or they would pass by that alone.
+- **The records of formats 5 to 7** change only in a field that is never stored.
+- **Stricter:** the undo over a write of zeros, an increment's damaged base, and 420 seeds that begin in version 7.
+
+## What the last review had left
+
+| weaker since 5f34b55b | now |
+|---|---|
+| `recover_believes_a_cleared_disk.py flip` | Mended. It judges with no undo, and the restore is refused. |
+| The simulator's excuse for `Corrupt` | Mended. It ends once a caller has seen a later version, and checks the offer. |
+| `hands_back_late` | Mended by `so_it_is_if_the_coordinators_hear_of_the_hand_back_late`. |
+| Four set-ups of `majority.rs` | Mended. They run with and without the wait. |
+| `postgres::space` | Mended for the drop. Three tests already filled a volume with cells. |
+| `accepting_the_loss_of_an_old_or_empty_disk…` | Mended. Each block reads right or fails before `recover`. |
+| `coordinators_collapse_on_full_links.py` | **Not mended.** `flat` is in no list, and `calls` is unchanged. |
+| `memory_under_a_crowd.py starved` | **Not mended.** It ignores failed calls. |
+| `nor_is_one_copied_that_the_mirror_never_had` | Mended by `nor_one_that_is_left_in_the_place_of_a_lost_write`. |
+| `a_copy_beside_a_rotten_one…` | Mended by `rot_that_is_not_where_the_heads_go_stops_no_start`. |
+| `expect_it_to_wait` in `history::pauses` | Mended. Nobody is awaited, and still nothing is served. |
+
+| could fail by chance | now |
+|---|---|
+| `memory_under_a_crowd.py starved` | The server takes less memory. The overrun was not seen again, so its cause is only likely. |
+| Case 830 | Mended, but see above. |
+| `an_idle_server…does_not_poll` | Mended. It waits for the work of its start. |
+| `a_note_does_not_wait_for_the_flush_before` | It has its own cores. The limit stays. |
+| `let_disks_note_their_commits`, and the sleep in `chaos::refusals` | **Not mended.** New tests use it too. |
+| `chaos::{cut_off, lone, refusals, scrub, stranded}` | Mended. They have their own cores. |
+| Two limits in `history::leases` | **Not mended.** |
+| `a_restore_takes_the_blocks_that_only_a_third_holder_has` | Mended. Only its set-up is repeated. |
+| `lossy_server.py`, `gatherer_is_lost.py`, `far_writer_beside_idle_nodes.py` | **Not mended.** |
+
+The test of a backup that is copied over running coordinators was wrong, and now waits until every log has changed.
+
+## New tests
+
+None of those that were read asserts nothing. These may fail by chance, as a failed set-up fails a fixed case:
+
+- **The limit of 240 s.** 3012's `first` has passed it twice on crowded cores, and 2509 and 4022 came near.
+- **A command must be met at its work.** 2302 polls without stopping it, 3510 and 3403 go by sleeps, 2501 and 4024 race a checkpoint, and `snapshots::woken` relies on a sleep of 1 ms on shared cores.
+- **2401** promotes without `--yes` beside a `replicate` that is cut off or frozen, so it may meet the question whether that still runs.
+
+`writers_that_try_again_through_a_rollback…` hangs, where it should fail, if its rollback fails.
