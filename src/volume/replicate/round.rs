@@ -82,7 +82,7 @@ impl Pair {
             Some(changed) => changed,
             None => here.with_data(id, 0..blocks)? | there.with_data(replica.id, 0..blocks)?,
         };
-        let mut noted = 0;
+        let (mut noted, unfinished) = (0, changed.clone());
         if let Some(partial) = partial.filter(|it| it.losses == losses && (it.is_full || !is_full))
             && control.mark(Some(partial.mark))?.is_some()
             && let Ok(since) = here.changed_since(&partial.source)?
@@ -93,11 +93,20 @@ impl Pair {
         }
         changed.remove_range(blocks..);
         changed |= self.replica.lost_blocks(blocks)?;
-        // A promotion needs all the room that an unfinished round has taken.
-        room::check(&other, &replica, &changed, || {
-            let written = here.with_data(id, 0..blocks)? & &changed;
-            Ok(Need { written, freed: room::unkept(&mut there, &replica, previous)? & &changed })
-        })?;
+        if !changed.is_empty() {
+            // A promotion sets back what an earlier try has sent, too.
+            let mut touched = unfinished | &changed;
+            touched.remove_range(blocks..);
+            room::check(&other, &replica, &touched, || {
+                let mut written = here.with_data(id, 0..blocks)?;
+                if let Some(previous) = previous {
+                    // It writes each discarded block again, beside the copy that was kept.
+                    written |= there.with_data(previous.id, 0..previous.blocks)?;
+                }
+                let freed = room::unkept(&mut there, &replica, previous)? & &touched;
+                Ok(Need { written: written & &touched, freed })
+            })?;
+        }
         let source = self.client.volume(&sent.name())?;
         let mut due = Instant::now() + NOTE_AFTER;
         let advance = |below| {
