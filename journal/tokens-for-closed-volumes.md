@@ -38,4 +38,4 @@ That test does not stop a command before its first order, nor lose an answer. `r
 A rollback and a round that has anything to send ask every server for its status once more. Only on nearly full disks do they take more listings.
 A promotion within 3 s of the replicating process's last sign of life waits those out. No read, write or eviction has changed.
 
-Two live commands can still stop each other in turn. The commands need a finalized upgrade.
+Two live commands can still stop each other in turn. A rollback and a replica need a finalized upgrade, and a promotion does not ([4063](bugs/4063-no-round-between-versions-7-and-8.md)).

@@ -11,10 +11,12 @@ use anyhow::{Result, ensure};
 use onecopy_client::{Access, Attached, Error, Failure, Page, Placement, Request, Version, Volume};
 use onecopy_cluster::{ClusterFile, Control, Refusal};
 use onecopy_inspect::name_some;
+use onecopy_map_rules::upgrade::{Holdout, describe};
 use onecopy_map_rules::{CloseFor, RewriteEdit, RewriteStep, Seen, check_rewrites};
 use onecopy_protocol::timing::{HEARTBEAT, LEASE};
 use onecopy_wire::attachment::Attachment;
 use onecopy_wire::map::Volumes;
+use onecopy_wire::version::Party;
 use onecopy_wire::{BLOCK_SIZE, NodeId, ZERO_BLOCK, map};
 use roaring::RoaringTreemap;
 
@@ -22,9 +24,24 @@ use super::{BATCH, PRIMARY_TIMEOUT, chunks, progress, shrink};
 use crate::output::remark;
 
 /// The volumes of a cluster in which a tool can close one.
-pub fn volumes_of(file: &ClusterFile) -> Result<Volumes> {
+pub fn volumes_to_rewrite(file: &ClusterFile) -> Result<Volumes> {
     let map = Control::new(file).map()?;
     check_rewrites(map.version)?;
+    Ok(map.volumes)
+}
+
+/// A site may be lost before its upgrade is finalized, so this needs only coordinators that know tokens.
+pub fn volumes_to_promote(file: &ClusterFile) -> Result<Volumes> {
+    let control = Control::new(file);
+    let map = control.map()?;
+    if check_rewrites(map.version).is_err() {
+        let builds = control.builds(&control.coordinators()).into_iter();
+        let older = builds.filter(|(party, it)| {
+            matches!(party, Party::Coordinator(_)) && check_rewrites(it.newest).is_err()
+        });
+        let older = Vec::from_iter(older.map(|(party, it)| Holdout { party, build: Some(it) }));
+        ensure!(older.is_empty(), "{}, or use that release's `onecopy`", describe(&older));
+    }
     Ok(map.volumes)
 }
 

@@ -19,7 +19,7 @@ use serde::Serialize;
 
 use super::older_libraries::OlderLibraries;
 use super::replicate::OWN_MOMENT;
-use super::rewriter::{Closer, Rewriter, is_disk_full, volumes_of};
+use super::rewriter::{Closer, Rewriter, is_disk_full, volumes_to_promote, volumes_to_rewrite};
 use super::show::{date, ensure_none_lost};
 use super::{PRIMARY_TIMEOUT, older_libraries, room, scan};
 use crate::global::Global;
@@ -58,7 +58,7 @@ pub fn run(
     global: &Global,
 ) -> Result<()> {
     global.require(Right::Administer, "rolling a volume back")?;
-    let volumes = volumes_of(file)?;
+    let volumes = volumes_to_rewrite(file)?;
     let found = volumes.snapshot_named(name).filter(|(_, it)| it.is_readable());
     let (volume, snapshot) = found.ok_or_else(|| Refusal::NoSuchSnapshot(name.into()))?;
     let closure = volumes.closure(volume.id);
@@ -67,7 +67,8 @@ pub fn run(
     if !is_agreed {
         confirm(&format!("Discard all that was written to {} since {name}?", volume.name))?;
     }
-    if closure.is_none_or(|it| it.snapshot.is_none()) {
+    let is_whole = closure.is_none_or(|it| it.snapshot.is_none());
+    if is_whole {
         older_libraries::refuse_rollback(file, &volume.name, older)?;
         room::check_rollback(file, &volumes, volume, snapshot)?;
     }
@@ -75,6 +76,10 @@ pub fn run(
     let mut rewriter = Closer::new(file, &volumes, volume)?.close(CloseFor::Holding, access)?;
     rewriter.begin_or_give_up(|it| {
         it.prepare_to_grow(snapshot.blocks)?;
+        if is_whole {
+            // Only now has a shrink ended, and can no more writes come.
+            room::check_rollback(file, &it.volumes()?, &it.record, snapshot)?;
+        }
         it.step(RewriteStep::Begin(snapshot.id))
     })?;
     finish(rewriter, flags)?.report("rolled back", global)
@@ -86,7 +91,7 @@ pub fn promote(
     (flags, is_agreed): (&Flags, bool),
     global: &Global,
 ) -> Result<()> {
-    let volumes = volumes_of(file)?;
+    let volumes = volumes_to_promote(file)?;
     let volume = volumes.named(name).ok_or_else(|| Refusal::NoSuchVolume(name.into()))?;
     let closure = volumes.closure(volume.id).filter(|_| !is_closed_but_whole(&volumes, volume.id));
     let closure = closure.ok_or_else(|| Refusal::NoReplica(name.into()))?;

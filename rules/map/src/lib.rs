@@ -221,7 +221,7 @@ impl MapState {
     }
 
     /// Whether the receipts show that every change since the order's basis was to a volume of another name.
-    /// The order would have one, had it been carried out, as has each revision but that of a loss.
+    /// The order would have one, had it been carried out, as has each revision but that of a loss or a finalize.
     fn has_left_volume_alone(&self, order: &Order) -> bool {
         let names = match &order.action {
             Action::Volume { volume: VolumeRef { name, .. }, .. }
@@ -338,6 +338,9 @@ impl MapState {
                 Outcome::Revoked
             }
             Action::Finalize(version) => {
+                if self.end_old_services(version) {
+                    update.volumes = Some(self.map.volumes.clone());
+                }
                 self.map.version = version.max(self.map.version);
                 update.version = Some(self.map.version);
                 Outcome::Finalized

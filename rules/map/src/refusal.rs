@@ -154,7 +154,7 @@ pub enum Refusal {
     BadGroup,
     /// Since version 8.
     #[error(
-        "rollbacks, replicas and promotions need cluster version 8; see `onecopy status`, and then \
+        "a rollback or a replica needs version 8 in its cluster; see `onecopy status`, and then \
          finalize the upgrade; until then, use the last release's `onecopy`"
     )]
     RewritesNeedUpgrade,

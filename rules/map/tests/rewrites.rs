@@ -307,6 +307,38 @@ fn a_rollback_of_version_7_goes_on_until_the_finalize_and_is_then_finished_with_
     assert_eq!(it.blocks(), 8);
 }
 
+fn replica_of_version_7() -> Cluster {
+    let mut it = Cluster::of_version(ClusterVersion(7), true);
+    it.rewrite(RewriteEdit::Follow(pairing(0), None)).and_then(|()| it.attach(TOOL)).unwrap();
+    let moment = it.take(".moment-1").unwrap();
+    it.rewrite(RewriteEdit::Receive(pairing(0), moment)).unwrap();
+    it
+}
+
+#[test]
+fn a_finalize_takes_a_replica_from_its_service_of_version_7_and_from_no_later_one() {
+    let mut it = replica_of_version_7();
+    let before = it.volumes().closure(VOLUME).unwrap();
+    it.order(Action::Finalize(ClusterVersion(8))).unwrap();
+    let after = it.volumes().closure(VOLUME).unwrap();
+    assert!(after.node != TOOL && after.is_replica && after.snapshot == before.snapshot);
+    it.close(CloseFor::Rounds(pairing(0))).unwrap();
+    it.order(Action::Finalize(ClusterVersion(8))).unwrap();
+    assert_eq!(it.volumes().closure(VOLUME), Some(before));
+}
+
+#[test]
+fn a_promotion_with_a_token_needs_no_finalize_and_leaves_what_one_of_version_7_does() {
+    let (mut new, mut old) = (replica_of_version_7(), replica_of_version_7());
+    assert_eq!(new.close(CloseFor::Rounds(pairing(0))), Err(Refusal::RewritesNeedUpgrade));
+    new.close(CloseFor::Promotion).unwrap();
+    old.rewrite(RewriteEdit::Promote).unwrap();
+    assert_eq!(new.volumes().rewrites, old.volumes().rewrites);
+    new.step(Grow(8)).and_then(|()| new.step(OPEN)).and_then(|()| old.detach()).unwrap();
+    assert_eq!(new.volumes().rewrites, old.volumes().rewrites);
+    assert_eq!(new.volumes().by_id, old.volumes().by_id);
+}
+
 #[test]
 fn a_sweep_outlasts_snapshots_but_not_another_shrink_to_the_same_size() {
     let finishes = |meanwhile: fn(&mut Cluster)| {

@@ -5,17 +5,20 @@ use std::time::SystemTime;
 use anyhow::{Context, Result, ensure};
 use onecopy_client::{Access, Client};
 use onecopy_cluster::{ClusterFile, Control, Refusal};
-use onecopy_map_rules::{CloseFor, RewriteStep, check_open, is_closed_but_whole};
+use onecopy_map_rules::{CloseFor, RewriteStep, check_open, check_rewrites, is_closed_but_whole};
 use onecopy_os::random;
-use onecopy_wire::map::{Volume, Volumes};
+use onecopy_wire::map::{ClusterMap, Volume, Volumes};
 use onecopy_wire::rewrite::Pairing;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{ClusterId, NodeId, VolumeId};
+use roaring::RoaringTreemap;
 
 use super::{Final, Options, agree, lister, snapshots};
 use crate::global::Global;
 use crate::output::{remark, size};
 use crate::volume::older_libraries;
-use crate::volume::rewriter::{Closer, Rewriter, volumes_of};
+use crate::volume::rewriter::{Closer, Rewriter, volumes_to_rewrite};
+use crate::volume::room::{self, Need};
 
 /// Begins the name of a replica's moment that no round has brought, as it was a source until then.
 pub const OWN_MOMENT: &str = ".moment-own-";
@@ -41,8 +44,10 @@ impl Pair {
             file.id != other.id,
             Final("--to names this very cluster; name another's file".into())
         );
-        let volumes = volumes_of(&file)?;
-        let others = volumes_of(&other).context("the other cluster cannot be used")?;
+        // The source takes only snapshots, so its upgrade need not have been finalized.
+        let ClusterMap { version, volumes, .. } = Control::new(&file).map()?;
+        ensure!(version >= ClusterVersion(7), Refusal::SnapshotsNeedUpgrade);
+        let others = volumes_to_rewrite(&other).context("the other cluster cannot be used")?;
         let name = &options.name;
         let source = volumes
             .named(name)
@@ -92,13 +97,19 @@ impl Pair {
             if !is_closed_but_whole(&others, record.id) {
                 check_open(&others, record.id).context("the other cluster cannot be used")?;
             }
-            let with_cuts = Control::new(&file).pairing(source.id)?.map(|it| it.0);
+            let with_cuts = match check_rewrites(version) {
+                Ok(()) => Control::new(&file).pairing(source.id)?.map(|it| it.0),
+                // Version 7 keeps them in the list of volumes.
+                Err(_) => Some(promoted.clone()),
+            };
             let same = with_cuts.filter(|it| it.promotions == promoted.promotions);
             let bases = same.ok_or(Refusal::Stale)?.bases.map(|[own, theirs]| [theirs, own]);
             let mut pairing = Pairing { taken_at: promoted.taken_at, bases, ..pairing };
             let mut is_agreed = options.yes;
             let mut check = |pairing: &mut _| {
-                let question = own_writes([&file, &other], name, pairing)?;
+                let (changed, own) = changes([&file, &other], pairing)?.unzip();
+                check_room([(&file, source), (&other, &record)], changed)?;
+                let question = ask_to_overwrite(name, own);
                 if let Some(question) = question.as_ref().filter(|_| !is_agreed) {
                     is_agreed = agree(question).map(|()| true)?;
                 }
@@ -122,29 +133,48 @@ impl Pair {
     }
 }
 
-/// What to ask, if the other cluster's volume may have writes that never came here. It drops bases
-/// that this cluster cannot go on from.
-fn own_writes(
+/// The blocks that either volume has changed since their last common moment, and how many the other
+/// cluster's has, if that is known. It drops bases that this cluster cannot go on from.
+fn changes(
     [file, other]: [&ClusterFile; 2],
-    name: &str,
     pairing: &mut Pairing,
-) -> Result<Option<String>> {
-    let mut written = None;
-    if let Some([own, sources]) = &pairing.bases {
-        match lister(file)?.changed_since(sources)? {
-            Ok(_) => written = lister(other)?.changed_since(own)?.ok().map(|it| it.len()),
-            Err(_) => pairing.bases = None,
-        }
-    }
-    let has = match written {
-        Some(0) => return Ok(None),
+) -> Result<Option<(RoaringTreemap, u64)>> {
+    let Some([own, sources]) = &pairing.bases else { return Ok(None) };
+    let Ok(here) = lister(file)?.changed_since(sources)? else {
+        pairing.bases = None;
+        return Ok(None);
+    };
+    Ok(lister(other)?.changed_since(own)?.ok().map(|there| (here | &there, there.len())))
+}
+
+/// Refuses to make a replica whose first round would not fit. Its moment will keep every block, so
+/// that round frees none. With no `changed`, it sends everything.
+fn check_room(
+    [(file, source), (other, replica)]: [(&ClusterFile, &Volume); 2],
+    changed: Option<RoaringTreemap>,
+) -> Result<()> {
+    let with_data = || {
+        let here = lister(file)?.with_data(source.id, 0..source.blocks)?;
+        anyhow::Ok(here | lister(other)?.with_data(replica.id, 0..replica.blocks)?)
+    };
+    let mut changed = changed.map_or_else(with_data, Ok)?;
+    changed.remove_range(source.blocks..);
+    room::check(other, replica, &changed, || {
+        Ok(Need { written: with_data()? & &changed, freed: RoaringTreemap::new() })
+    })
+}
+
+/// What to ask, unless the other cluster's volume is known to have no blocks of its own.
+fn ask_to_overwrite(name: &str, own_blocks: Option<u64>) -> Option<String> {
+    let has = match own_blocks {
+        Some(0) => return None,
         Some(blocks) => format!("has {} of writes", size(blocks)),
         None => "may have any amount of writes".into(),
     };
-    Ok(Some(format!(
+    Some(format!(
         "The other cluster's {name} {has} that never came here. Overwrite it, and keep those only in \
          a snapshot?"
-    )))
+    ))
 }
 
 /// Makes a replica of the volume that the source was promoted in place of. What that has written

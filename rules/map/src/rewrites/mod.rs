@@ -25,6 +25,7 @@ use super::{MapState, Refusal, VolumeEdit, VolumeRef, snapshots, volumes};
 
 /// From this version on, a tool's orders carry a token.
 const TOKENS: ClusterVersion = ClusterVersion(8);
+const NOBODY: NodeId = NodeId(0);
 
 impl MapState {
     pub(super) fn edit_rewrite(
@@ -34,9 +35,9 @@ impl MapState {
         edit: &RewriteEdit,
     ) -> Result<Volume, Refusal> {
         let has_token = matches!(edit, RewriteEdit::Close(..) | RewriteEdit::Step(..));
-        if has_token {
+        if has_token && !stores_only_version_7(edit) {
             check_rewrites(self.map.version)?;
-        } else if self.map.version >= TOKENS {
+        } else if !has_token && self.map.version >= TOKENS {
             return Err(Refusal::ToolTooOld);
         } else if self.map.version < ClusterVersion(7) {
             return Err(Refusal::SnapshotsNeedUpgrade);
@@ -83,6 +84,22 @@ impl MapState {
         Ok(volume)
     }
 
+    /// Call it before the map gets this version. A service of version 7 repeats a refused round for
+    /// good, and ends only once its replica is another's. Says whether it has changed a volume.
+    pub(super) fn end_old_services(&mut self, version: ClusterVersion) -> bool {
+        if self.map.version >= TOKENS || version < TOKENS {
+            return false;
+        }
+        let volumes = &mut self.map.volumes;
+        let closures = volumes.rewrites.0.values_mut().filter_map(|it| it.closure.as_mut());
+        let mut has_any = false;
+        for closure in closures.filter(|it| it.is_replica) {
+            (closure.node, has_any) = (NOBODY, true);
+        }
+        volumes.revision += u64::from(has_any);
+        has_any
+    }
+
     /// Refuses what users may not do to a closed volume.
     pub(super) fn check_closure(&self, it: &VolumeRef, edit: VolumeEdit) -> Result<(), Refusal> {
         let volumes = &self.map.volumes;
@@ -113,9 +130,18 @@ impl MapState {
     }
 }
 
+/// A promotion's orders leave only states that version 7 knows, so they need no finalize.
+fn stores_only_version_7(edit: &RewriteEdit) -> bool {
+    matches!(
+        edit,
+        RewriteEdit::Close(CloseFor::Promotion, _)
+            | RewriteEdit::Step(_, RewriteStep::Grow(_) | RewriteStep::Open { .. })
+    )
+}
+
 /// Gives a closed volume that has no attachment one that is nobody's.
 pub(super) fn keep_attached(volume: &mut Volume, generation: u64) {
-    volume.attachment.get_or_insert(Attachment { node: NodeId(0), generation });
+    volume.attachment.get_or_insert(Attachment { node: NOBODY, generation });
 }
 
 /// Refuses a cluster that cannot yet give a tool its token.
