@@ -1,5 +1,7 @@
 //! A handle belongs to one history of its volume.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
 use onecopy_client::{
@@ -62,15 +64,22 @@ fn writers_that_try_again_through_a_rollback_leave_nothing_after_it() {
     cluster.onecopy("snapshot create db@a").ok();
     let write = |db: &Volume, block| db.write(block, &pattern(block, 1)).map(drop);
     let update = |db: &Volume, _| db.update(0, overwrite).map(drop);
+    let has_failed = AtomicBool::new(false);
     thread::scope(|scope| {
         for call in [write, write, update, update] {
             let db = &db;
-            let mut results = BLOCKS.cycle().map(move |block| call(db, block));
+            let blocks = BLOCKS.cycle().take_while(|_| !has_failed.load(Ordering::Relaxed));
+            let mut results = blocks.map(move |block| call(db, block));
             scope.spawn(move || results.find(|it| matches!(it, Err(Error::RolledBack(_)))));
         }
         let before = db.client().counters().writes;
-        eventually("they write", || db.client().counters().writes > before + 8);
-        cluster.onecopy("snapshot rollback db@a --yes").ok();
+        let rolled_back = catch_unwind(AssertUnwindSafe(|| {
+            eventually("they write", || db.client().counters().writes > before + 8);
+            cluster.onecopy("snapshot rollback db@a --yes").ok();
+        }));
+        // Otherwise only a rollback stops the writers.
+        has_failed.store(rolled_back.is_err(), Ordering::Relaxed);
+        rolled_back.unwrap();
     });
     expect(&cluster, "db", BLOCKS, 0);
 }

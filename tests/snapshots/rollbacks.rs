@@ -91,7 +91,7 @@ fn one_that_is_killed_bars_everyone_through_a_restart_until_it_is_run_again() {
     }
     assert!(cluster.onecopy("status").ok().contains("rollback-unfinished"));
     rollback(&cluster).ok();
-    expect(&cluster, "db", BLOCKS, 0);
+    assert_holds(&db.client().volume("db").unwrap(), BLOCKS, 0);
 }
 
 #[test]
