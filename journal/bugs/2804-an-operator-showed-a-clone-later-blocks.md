@@ -11,3 +11,5 @@
 **Cost.** One signature for each shard and fold. A failover starts that shard's walk again. Until an upgrade is finalized, the orders are still taken on trust. So is `Name`: an operator can name a snapshot whose shards were cut at different times or not at all, but none with blocks from after its naming.
 
 **Test.** `tests/cases/security/an_operator_shows_a_clone_the_originals_later_blocks.py`, `proofs::no_order_drops_a_snapshot_…`, and the simulator's `a_tool_gets_no_proof_of_a_fold_by_skipping_its_blocks`.
+
+**Afterwards.** In a trial of CI on an overloaded machine, two chaos runs failed with "has yet to vouch". The command counted its patience from the first walk's end, and showed every proof again in each round, which gave other shards time to change their terms. It now shows only the new proofs, unless the leader is a new one, and goes on while each round brings some.

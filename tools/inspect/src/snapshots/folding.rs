@@ -3,8 +3,8 @@
 //! Each server works on one page of one shard at a time, which is all the pacing that it needs.
 
 use std::collections::BTreeMap;
-use std::thread;
 use std::time::Instant;
+use std::{mem, thread};
 
 use onecopy_cluster::{ControlError, Refusal};
 use onecopy_map_rules::SnapshotEdit;
@@ -77,37 +77,52 @@ impl Snapshots {
         id: VolumeId,
         order: impl Fn() -> Result<Volume, ControlError>,
     ) -> Result<Option<Volume>, SnapshotError> {
-        let (mut left, mut proofs) =
-            (Vec::from_iter(map.shards.iter().map(|it| it.shard)), Proofs::new());
-        let mut give_up = None;
+        let mut left = Vec::from_iter(map.shards.iter().map(|it| it.shard));
+        let (mut proofs, mut unshown) = (Proofs::new(), Proofs::new());
+        let (mut walked, mut progressed) = (None, Instant::now());
         loop {
-            if !self.clear(id, left, &mut proofs)? {
+            let mut latest = Proofs::new();
+            if !self.clear(id, left, &mut latest)? {
                 return Ok(None);
             }
-            let give_up = *give_up.get_or_insert_with(|| Instant::now() + self.patience);
+            let walked = *walked.get_or_insert_with(Instant::now);
+            latest.retain(|shard, it| proofs.get(shard).is_none_or(|old| old.term < it.term));
+            let has_progressed = !latest.is_empty();
+            proofs.extend(latest.clone());
+            unshown.extend(latest);
+            // Checking all again takes long enough for yet another shard to change its term.
             if self.control.map()?.version >= ClusterVersion(8) {
-                self.control.show_folded(id, &Vec::from_iter(proofs.values().cloned()))?;
+                let unshown = Vec::from_iter(mem::take(&mut unshown).into_values());
+                self.control.show_folded(id, &unshown)?;
             }
-            match order() {
-                // A shard has another primary, or the coordinators another leader. A mirror that has
-                // just restarted is soon back.
-                Err(ControlError::Refused(
-                    Refusal::Unfolded(_) | Refusal::FlattenUnmirrored(_),
-                )) if Instant::now() < give_up => {
-                    thread::sleep(10 * RETRY);
+            let unproved = match order() {
+                // A shard has another primary, or the coordinators another leader.
+                Err(ControlError::Refused(Refusal::Unfolded(shard)))
+                    if has_progressed || progressed.elapsed() < self.patience =>
+                {
+                    Some(shard)
+                }
+                // A mirror that has just restarted is soon back.
+                Err(ControlError::Refused(Refusal::FlattenUnmirrored(_)))
+                    if walked.elapsed() < self.patience =>
+                {
+                    None
                 }
                 done => return Ok(Some(done?)),
+            };
+            if has_progressed {
+                progressed = Instant::now();
+            } else {
+                thread::sleep(10 * RETRY);
             }
             let is_proved =
                 |it: &&ShardEntry| proofs.get(&it.shard).is_some_and(|proof| proof.term == it.term);
-            left = self
-                .control
-                .map()?
-                .shards
-                .iter()
-                .filter(|it| !is_proved(it))
-                .map(|it| it.shard)
-                .collect();
+            let shards = self.control.map()?.shards;
+            left = shards.iter().filter(|it| !is_proved(it)).map(|it| it.shard).collect();
+            // The leader lacks a proof that it was shown, so it is a new one.
+            if unproved.is_some_and(|it| !left.contains(&it)) {
+                unshown = proofs.clone();
+            }
         }
     }
 
