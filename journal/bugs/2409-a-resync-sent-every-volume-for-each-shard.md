@@ -6,7 +6,7 @@
 
 **Cause.** Two products. Each shard's `SyncEnd` carried all of `Volumes`, which overflowed the link's outbox. And each replica's line in `Volumes` has a version for each shard of both clusters, so one list overflowed a frame.
 
-**Fix.** A link carries each revision once, as `SyncVolumes`, and a shard's resync ends with `SyncEndAt`, which names the revision. The newcomer adopts the list only at such an end, so it trusts no sender that it did not trust before.
+**Fix.** A link carries each revision once, in its first `SyncEnd`, and each further resync ends with `SyncEndAt`, which names the revision. The newcomer adopts the list only at such an end, so it trusts no sender that it did not trust before.
 It completes only if it then has that revision. And a lane drops the replicas' bases from every list that it adopts, so it sends them to no partner and no node.
 
 | option | why it lost |
@@ -31,3 +31,15 @@ A server that is cut from the coordinators stores its partner's list without bas
 | The same with no volumes, before this fix | Not settled after 60 s either. After the fix, the script ran out of time |
 
 **What is left.** So 3303's case still fails there, by a cause that needs no volumes. `perf` shows the lone primary's lane busy with each shard's leases and ticks, and `status` calls the other server unheard. That was not followed further.
+
+**What lost.** The list first went ahead in a message of its own (ed6b61e7). One message is simpler, and the extra one drew from the simulator's dice at each start, so every scenario got other timings.
+Seven of the 500 that ran then failed. They pass again, unchanged, but they pass by their timings:
+
+| scenario | with other timings |
+|---|---|
+| two of `attachments`, on an engine that closes | A reset overtook its goodbye, which the model allows. So it was waited for as if killed |
+| `a_server_that_never_knew_a_deleted_clone…` | A settle overtook the write that it was to find |
+| `nor_does_one_that_is_interrupted_at_any_step…` | A reset put the mirror out after the scenario had found the cluster healthy, and it then crashed the primary |
+| `a_resync_that_cannot_read_a_block_spares…` | Without its guard it never reached its end, where it expects a violation. Not traced |
+| `a_write_that_took_the_place_of_a_resyncs_copy…` | A write waited 8.2 s while half of all messages to the coordinators were lost. Not traced further |
+| `a_pause_costs_the_callers_of_a_slow_host…` | An update waited 3.18 s, where it allows 3. Not traced |

@@ -363,8 +363,6 @@ fn nor_does_one_that_is_interrupted_at_any_step_or_followed_by_another_loss() ->
         assert_undecided(&mut sim, BLOCK)?;
         assert_eq!(sim.offered(BLOCK), survivors);
 
-        // A reset may come after the merge, and put the mirror out only while that read waits.
-        sim.await_health()?;
         sim.inject(&[Crash(S0)])?;
         sim.write(2, block(2), Placement::Uncached)?;
         accept_loss_of(&mut sim, 1, EmptyDisk(1))?;

@@ -156,8 +156,6 @@ fn delete_under_a_write(hold_answer: &[Fault], then: impl FnOnce(&mut Sim) -> Ve
     is_inherited(&mut sim, 0, addr)?;
     sim.inject(hold_answer)?;
     let write = sim.call(0, addr, Op::Write(Placement::Uncached))?;
-    // A settle that overtook the write would have it challenged, and its deaf node would send it anew.
-    sim.run_for(ms(5))?;
     while sim.perform(1, addr, Op::Settle)? == Done::Settled(Version::INHERITED) {
         sim.run_for(ms(1))?;
     }

@@ -50,10 +50,13 @@ impl Shards {
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) | PeerMessage::Ballast(_) => {}
             PeerMessage::Volumes(volumes) => cx.on_volumes(peer, volumes),
-            PeerMessage::SyncVolumes(volumes) => cx.on_sync_volumes(peer, volumes),
             PeerMessage::Note(note) => self.relay_note(cx, sender, note),
             PeerMessage::Promise(promise) => self.on_promise(cx, &promise, Way::ByPartner),
             PeerMessage::ToMirror(shard, term, message) => {
+                // The link's later resyncs go by them, even if this one has been called off.
+                if let ToMirror::SyncEnd(volumes) = &message {
+                    cx.on_sync_volumes(peer, volumes);
+                }
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);
                 }

@@ -35,24 +35,20 @@ impl Cx<'_> {
         }
     }
 
-    /// The message that ends a shard's resync. The volumes go ahead of it, once for all the link's shards.
+    /// The message that ends a shard's resync. Only the first on its link has the volumes.
     pub(crate) fn sync_end(&mut self, shard: ShardId, newcomer: ServerId) -> ToMirror<'static> {
-        if self.host.version < ENDS_BY_REVISION {
-            return ToMirror::SyncEnd(self.host.volumes.clone());
-        }
         let revision = self.host.volumes.revision;
         let sent = &mut self.host.partners.of_mut(shard, newcomer).sync_volumes_sent;
-        if sent.replace(revision) != Some(revision) {
-            let volumes = PeerMessage::SyncVolumes(self.host.volumes.clone());
-            self.tell_partner(shard, newcomer, &volumes);
+        match self.host.version >= ENDS_BY_REVISION && sent.replace(revision) == Some(revision) {
+            true => ToMirror::SyncEndAt(revision),
+            false => ToMirror::SyncEnd(self.host.volumes.clone()),
         }
-        ToMirror::SyncEndAt(revision)
     }
 
     /// They count only once their sender ends a resync, which shows that it leads in this history.
-    pub(super) fn on_sync_volumes(&mut self, peer: ServerLane, volumes: Volumes) {
+    pub(super) fn on_sync_volumes(&mut self, peer: ServerLane, volumes: &Volumes) {
         let is_news = volumes.revision > self.host.volumes.revision;
-        self.host.partners.link_mut(peer).sync_volumes = is_news.then_some(volumes);
+        self.host.partners.link_mut(peer).sync_volumes = is_news.then(|| volumes.clone());
     }
 
     /// Adopts those that a shard's primary has sent ahead. Says whether the lane has `revision` now.
