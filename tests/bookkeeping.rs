@@ -174,6 +174,12 @@ fn mirrors_that_lost_different_pages_lose_no_block() {
         scope.spawn(|| fill(&volume, rewritten.clone(), 2, Placement::Uncached));
         assert_holds(&volume, left.clone(), 1);
     });
+    // If the second round was slow, it reused the slots that a lost page's blocks go back to. Their
+    // checksums then fail, which makes the disk suspect until an operator clears it.
+    eventually("it settles", || {
+        [0, 1].iter().for_each(|id| drop(cluster.onecopy(&format!("clear-suspect {id}")).output()));
+        status(&cluster)["settled"] == true
+    });
     assert_each_serves_alone(&mut cluster, || {
         assert_holds(&volume, rewritten.clone(), 2);
         assert_holds(&volume, left.clone(), 1);

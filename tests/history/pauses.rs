@@ -27,11 +27,6 @@ fn expect_it_to_wait(cluster: &mut TestCluster, come_back: impl FnOnce(&TestClus
         assert!(volume.read(BLOCKS.start).is_err(), "it took the shard over");
         log.contains("`onecopy declare-lost 0`")
     });
-    eventually("the coordinators await nobody", || {
-        let leader = status(cluster.file()).coordinators.into_iter().find(|it| it.leader);
-        leader.is_some_and(|it| it.awaited.0.is_empty())
-    });
-    assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
 }
 
 #[test]
@@ -218,6 +213,11 @@ fn it_waits_for_that_partner_though_the_coordinators_no_longer_do() {
         let log = fs::read_to_string(cluster.log_path(server(1))).unwrap();
         log.contains("`onecopy declare-lost 0`")
     });
+    eventually("the coordinators await nobody", || {
+        let leader = status(cluster.file()).coordinators.into_iter().find(|it| it.leader);
+        leader.is_some_and(|it| it.awaited.0.is_empty())
+    });
+    assert!(volume.read_many(BLOCKS).is_err(), "it went on alone");
     cluster.onecopy("declare-lost 0 --yes").ok();
     expect(&cluster, "v", 2);
 }
