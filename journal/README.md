@@ -207,6 +207,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [The figures of 0.2.0](figures-of-0.2.0.md)
 - [Yardsticks for the write and the miss](yardsticks.md)
 - [The release check of 0.6.0](release-check-of-0.6.0.md)
+- [What the fixes of 0.7.0 cost](what-the-fixes-of-0.7.0-cost.md), and [the first tests of 0.7.0](first-tests-of-0.7.0.md)
 
 ## Checking, and the tree
 

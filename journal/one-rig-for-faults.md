@@ -49,7 +49,7 @@ the client's `faults`, and `cut_off`, `leases` and `pauses` of `history`. One of
 | tried | result, on four busy cores |
 |---|---|
 | The first load of `chaos`, on a volume of 512 MiB | Two of two runs failed. One thread probes the reads of all shards in turn, so after a kill "reads took 5.8 s", though no call waited over 0.8 s. It keeps its few shards, and would need a team of probes. |
-| `late_writes` | These tests never saw all 96 writes on their way at once, which their staging needs. A node has standing credit for 32 writes at each lane, and the 96 lie in six stripes of 16. So the staging works only if no lane has three of those. That is by reading; with 320 shards four of them failed in that way again. |
+| `late_writes` | These tests never saw all 96 writes on their way at once, which their staging needs. A node has standing credit for 32 writes at each lane, and the 96 lie in six stripes of 16. So the staging works only if no lane has three of those. That is by reading; with 320 shards four failed again, and two more had not ended when the run was stopped. |
 | `threads`, `cli_servers` | Some tests there count shards, or rely on where they lie. |
 | PostgreSQL's `lost_hosts` | It served again after 6 s, of a limit of 10. The run was not finished, and that margin seemed too thin to take untested. |
 

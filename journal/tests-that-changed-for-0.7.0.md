@@ -67,3 +67,36 @@ None of those that were read asserts nothing. These may fail by chance, as a fai
 - **2401** promotes without `--yes` beside a `replicate` that is cut off or frozen, so it may meet the question whether that still runs.
 
 `writers_that_try_again_through_a_rollback…` hangs, where it should fail, if its rollback fails.
+
+## A second reading
+
+This independent reading covers 8a847f6a to a5ccbc3a. Nothing was run for it. No test was dropped, no seed or limit changed, and no unit test inside a source file changed.
+
+| weaker | what it no longer shows | why, and what stands in for it |
+|---|---|---|
+| The cases of 2509, 3304 and 3012 | Anything in CI, as they moved to `slow.txt`. | They are slow, not wrong. 3012's `first` is not known to have held, and 3304 was the last case of its fix in CI. |
+| `a_salvage_calls_a_block_lost_only_once…` | That no image marks an absent holder's block as lost, which was 3511. | It was wrong to demand no image (4065), and a plain export is still refused. But it checks only the message: the image and `lost_blocks` call the block lost again. |
+| `the_orders_of_version_7_outlast_the_finalize…` | That an older command cannot begin a snapshot, which kept 2303 away. | That refusal was 4064. `older_tools::tests` show that its `Delete` is refused, but only a slow case shows that the coordinator asks them. |
+
+**As strict:**
+
+- **`merges::nor_does_one_that_is_interrupted…`** was wrong. In timing 110 the cluster counted as healthy at the instant of the reset. The mirror was put out 3 ms later, and had been linked again for 2 ms at the crash. So the crash took the only copy in sync, and the write rightly failed. The new wait is bounded, and follows the first checks. All 120 timings, faults and assertions stay.
+- **`two_sites.fill`** writes the same blocks, 64 at a time, and any error still fails it. It is set-up, and no verdict needs its pace.
+- **`write_and_leave`** hangs up as it meant to, and every assertion stays.
+- **`a_journal_that_it_cannot_make_out…`** demands the same I/O error, with the new cause for a bad record.
+- **Stricter:** `segments_that_were_due…`, which had demanded 4105. It now demands that the segment stays due until its copy can be compared.
+
+| of the first reading | now |
+|---|---|
+| Case 830 | Mended. All ten rounds count, less only their overlap with a flush of over 0.1 s. |
+| `one_that_is_killed_bars_everyone…` | Mended. The node that lived through it reads. |
+| Case 3504 | Mended. It has `--yes`. |
+| Case 2401 | Mended. It has `--yes`. |
+| `writers_that_try_again…` | Mended. It fails, and does not hang. |
+| `snapshots::woken` | It has its own cores. The sleep stays. |
+| Version 7's orders under faults | **Not mended.** Three new tests have them, with no faults. |
+| The flatten's guard, the replica that 0.6.0 left small, the salvage of a promotion, the cases of 2404, 2409 and 2603, and all else that is marked as not mended | **Unchanged.** |
+
+The fixes of 4082 and 4083 have new tests only in `slow.txt`. No simulated node counts as an older library, so the simulator never reaches 4082's refusal.
+
+The changes to `merges.rs` and to `delete_under_a_write` were later taken back, with [the message that had called for them](bugs/2409-a-resync-sent-every-volume-for-each-shard.md).

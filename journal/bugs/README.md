@@ -107,6 +107,8 @@ No answer is wrong.
 - **By reading,** these fixes leave a rest. [2603](2603-nbd-map-deadlocks-after-a-growth.md): an outage that begins inside the resize can still hang the device. [3508](3508-a-gap-outlasted-its-cause.md): a gap in the segment where recovery starts needs a restart.
   [4040](4040-a-loss-made-zeros-of-a-flattened-clone.md): a clone that was flattened before version 8 can still read as zeros after an accepted loss. [4044](4044-a-fold-without-a-mirror-cost-a-clone.md) protects only snapshots that a clone reads through.
   [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
+- **[3511](3511-a-salvage-gave-up-an-absent-servers-block.md).** A salvage says that an absent server may have a block, but its image and its JSON mark that block as lost.
+- **After both copies of a journal's page are lost,** its blocks can go back to slots that were used again. Those reads fail, so a sound disk turns suspect until `clear-suspect`. `mirrors_that_lost_different_pages_lose_no_block` met that once, on a starved host.
 - **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It may be 3303.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
 - **A server that had been lossy took its shards back,** and one node's calls [waited 3.2 s](../promise-check-15.md#what-failed). It did not recur in 24 further spells.
