@@ -18,7 +18,7 @@ use super::{MapState, Refusal, VolumeRef, check_open, clones};
 /// A change to one volume's snapshots.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotEdit {
-    /// Lists one of this name as being taken, unless another is. Since version 8 only older tools send it.
+    /// Lists one of this name as being taken, unless another is. From version 8 on, only older tools send it.
     Begin(String),
     /// Every shard has committed its cut, in the term that held the writes for it.
     Name(VolumeId),
