@@ -176,7 +176,7 @@ fn mirrors_that_lost_different_pages_lose_no_block() {
     });
     // A slow second round may have reused the slots that the lost page's blocks go back to. The next
     // test shows what that costs. A disk that has failed no read must need no operator.
-    let log = std::fs::read_to_string(cluster.log_path(server(0))).unwrap();
+    let log = fs::read_to_string(cluster.log_path(server(0))).unwrap();
     if log.contains("a stored block fails its checksum") {
         eventually("it is cleared", || {
             cluster.onecopy("clear-suspect 0").output();
@@ -192,11 +192,6 @@ fn mirrors_that_lost_different_pages_lose_no_block() {
 #[test]
 #[should_panic(expected = "a sound disk is suspect")]
 fn a_disk_whose_lost_page_leaves_blocks_in_reused_slots_is_not_suspect() {
-    // The mirror's blocks may come before the reads that would fail.
-    (0..5).for_each(|_| lose_pages_of_blocks_whose_slots_were_reused());
-}
-
-fn lose_pages_of_blocks_whose_slots_were_reused() {
     let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
     cluster.allow_error(SALVAGED);
     // The second half takes the slots that the first has left.
@@ -206,14 +201,16 @@ fn lose_pages_of_blocks_whose_slots_were_reused() {
     let pages = (0..).take_while(|&at| !offsets_of(&first, Target::Page(at)).unwrap().is_empty());
     let end = pages.count();
     fill(&volume, BLOCKS.end / 2..BLOCKS.end, 1, Placement::Uncached);
-    restart_both(&mut cluster, |dir| {
-        // All of the first half's last pages, as some have no write.
-        let pages = (end - 12..end).filter(|_| dir == first);
-        pages.rev().for_each(|at| drop(damage(dir, Target::Page(at), 2)));
-    });
-    let log = || std::fs::read_to_string(cluster.log_path(server(0))).unwrap();
-    eventually("it is suspect or whole", || {
-        log().contains("the disk is suspect") || cluster.onecopy("status").json()["settled"] == true
+    // The mirror stays away, or its blocks might come before the reads that fail.
+    [1, 0].into_iter().for_each(|id| cluster.kill(server(id)));
+    // All of the first half's last pages, as some have no write.
+    (end - 12..end).rev().for_each(|at| drop(damage(&first, Target::Page(at), 2)));
+    cluster.restart(server(0)).unwrap();
+    let log = || fs::read_to_string(cluster.log_path(server(0))).unwrap();
+    eventually("it has read its disk", || {
+        let status = onecopy_inspect::status(cluster.file());
+        log().contains("the disk is suspect")
+            || log().contains("fails its checksum") && status.damage.rereading.is_empty()
     });
     assert!(!log().contains("the disk is suspect"), "a sound disk is suspect");
 }
