@@ -67,3 +67,5 @@ Under `write-heavy` the mean of all reads is 5% better, a hit's p50 6% and the C
 
 Every median is inside the older range. But the host disturbed the first pair, which makes that range wide: a cost of a tenth in the waits would not show.
 Of the two quiet pairs, the newer commit won one and lost one. No request failed in any run of the three comparisons.
+
+0306036e's field in each `Append` has since become [a rare message](bugs/4001-a-mirror-kept-a-leases-writes.md), which was not timed. Nor was the look-up that [4082](bugs/README.md) added to each request.

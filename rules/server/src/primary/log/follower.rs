@@ -7,7 +7,6 @@ use std::time::Duration;
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{PeerMessage, Record, ReportedRole, ToMirror, ToPrimary};
-use onecopy_wire::version::Since;
 use onecopy_wire::{Member, ServerId, ShardId, Time, Version};
 
 use super::resync::Resync;
@@ -289,10 +288,7 @@ impl Log {
     }
 
     pub(super) fn appending<'a>(&self, after: Version, record: Record<'a>) -> ToMirror<'a> {
-        let committed = self.surely_committed().unwrap_or_default();
-        // A disk seals its records in order, and no write commits before that.
-        let sealed = Since(self.pending.latest_committed());
-        ToMirror::Append { after, committed, record, sealed }
+        ToMirror::Append { after, committed: self.surely_committed().unwrap_or_default(), record }
     }
 
     fn give_up(&mut self, cx: &mut Cx<'_>, server: ServerId) {

@@ -54,8 +54,8 @@ impl Pending {
 pub(super) struct Uncommitted {
     /// Every write up to here has committed.
     committed: Version,
-    /// The highest of these writes that has committed. It passes those that wait for a holder.
-    latest_committed: Version,
+    /// How many have committed ahead of an earlier one, since that count was last taken.
+    overtakers: usize,
     /// One for each later version, or `None` where that has committed too.
     entries: VecDeque<Option<Pending>>,
     pending: usize,
@@ -74,8 +74,13 @@ impl Uncommitted {
         self.committed
     }
 
-    pub fn latest_committed(&self) -> Version {
-        self.latest_committed
+    /// Whether so many have committed ahead of an earlier one. If so, it counts anew.
+    pub fn take_overtakers(&mut self, count: usize) -> bool {
+        let is_reached = self.overtakers >= count;
+        if is_reached {
+            self.overtakers = 0;
+        }
+        is_reached
     }
 
     pub fn next_version(&self) -> Version {
@@ -131,10 +136,11 @@ impl Uncommitted {
         let write = self.index(version).and_then(|at| self.entries[at].take());
         let write = write.filter(|it| it.addr == addr).expect("a write is listed under its block");
         self.pending -= 1;
-        self.latest_committed = self.latest_committed.max(version);
         while self.entries.pop_front_if(|entry| entry.is_none()).is_some() {
             self.committed = self.committed.next();
         }
+        let ahead = self.entries.len() - self.pending;
+        self.overtakers = ahead.min(self.overtakers + usize::from(version > self.committed));
         assert_eq!(self.is_empty(), self.entries.is_empty(), "the count matches the log");
         write
     }

@@ -3,12 +3,18 @@
 //! The disks seal it while the coordinators witness it, so it waits for two flushes in a row.
 
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::peer::ToMirror;
+use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BlockAddr, Version};
 
 use super::follower::Follower;
 use super::{Log, Pending, Phase};
 use crate::disk::{RecordId, Stage};
 use crate::lane::host::Cx;
+
+/// A mirror keeps a write's bytes until all before it have committed, or it hears that they are sealed.
+/// For so many of a lane's writes, that is not worth a message.
+const MOST_OVERTAKERS: usize = 512;
 
 impl Log {
     /// Has all witnessed that may be. Returns the version of the last record that waits for no disk.
@@ -53,6 +59,11 @@ impl Log {
         let write = self.pending.take_first(addr);
         cx.publish(write.record_id, addr);
         self.may_relieve |= write.block.is_none();
+        let share = MOST_OVERTAKERS.div_ceil(cx.host.stored_shards.max(1));
+        if self.pending.take_overtakers(share) && cx.host.version >= ClusterVersion(8) {
+            // A disk seals its records in order, and this one has committed.
+            self.tell_all(cx, &ToMirror::Sealed(write.version));
+        }
         write
     }
 
