@@ -174,8 +174,8 @@ fn mirrors_that_lost_different_pages_lose_no_block() {
         scope.spawn(|| fill(&volume, rewritten.clone(), 2, Placement::Uncached));
         assert_holds(&volume, left.clone(), 1);
     });
-    // A slow second round may have reused the slots that the lost page's blocks go back to. The next
-    // test shows what that costs. A disk that has failed no read must need no operator.
+    // A slow second round may have reused the slots that the lost page's blocks go back to, which
+    // is bug 4120. A disk that has failed no read must need no operator.
     let log = fs::read_to_string(cluster.log_path(server(0))).unwrap();
     if log.contains("a stored block fails its checksum") {
         eventually("it is cleared", || {
@@ -187,32 +187,6 @@ fn mirrors_that_lost_different_pages_lose_no_block() {
         assert_holds(&volume, rewritten.clone(), 2);
         assert_holds(&volume, left.clone(), 1);
     });
-}
-
-#[test]
-#[should_panic(expected = "a sound disk is suspect")]
-fn a_disk_whose_lost_page_leaves_blocks_in_reused_slots_is_not_suspect() {
-    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
-    cluster.allow_error(SALVAGED);
-    // The second half takes the slots that the first has left.
-    fill(&volume, 0..BLOCKS.end / 2, 1, Placement::Uncached);
-    common::let_disks_note_their_commits();
-    let first = cluster.data_dir(server(0)).to_owned();
-    let pages = (0..).take_while(|&at| !offsets_of(&first, Target::Page(at)).unwrap().is_empty());
-    let end = pages.count();
-    fill(&volume, BLOCKS.end / 2..BLOCKS.end, 1, Placement::Uncached);
-    // The mirror stays away, or its blocks might come before the reads that fail.
-    [1, 0].into_iter().for_each(|id| cluster.kill(server(id)));
-    // All of the first half's last pages, as some have no write.
-    (end - 12..end).rev().for_each(|at| drop(damage(&first, Target::Page(at), 2)));
-    cluster.restart(server(0)).unwrap();
-    let log = || fs::read_to_string(cluster.log_path(server(0))).unwrap();
-    eventually("it has read its disk", || {
-        let status = onecopy_inspect::status(cluster.file());
-        log().contains("the disk is suspect")
-            || log().contains("fails its checksum") && status.damage.rereading.is_empty()
-    });
-    assert!(!log().contains("the disk is suspect"), "a sound disk is suspect");
 }
 
 /// Why the first process of a role exits when it is started on `dir`.

@@ -95,7 +95,6 @@ No answer is wrong.
 | 3104 | A restore without a dead server makes every snapshot doubtful. | Take new ones. |
 | 4046 | For a clone's undecided write, `recover` does not offer what the block inherited. | Do not give such a block `--zeros` unless it was empty. |
 | 4025 | PostgreSQL's start takes 15 s for each PiB of its volume, used or not. | Keep the volume under 100 TiB. |
-| 4120 | After both copies of a page of its journal are lost, [a sound disk can turn suspect](4120-reused-slots-make-a-disk-suspect.md). | Run `clear-suspect` once its blocks are mended. |
 | 3305, 3512 | `audit` reports damage after a plain crash, and a timeout can be called a refusal. | Try again. |
 
 ## Seen, but with no test yet
@@ -109,6 +108,8 @@ No answer is wrong.
   [4040](4040-a-loss-made-zeros-of-a-flattened-clone.md): a clone that was flattened before version 8 can still read as zeros after an accepted loss. [4044](4044-a-fold-without-a-mirror-cost-a-clone.md) protects only snapshots that a clone reads through.
   [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
 - **[3511](3511-a-salvage-gave-up-an-absent-servers-block.md).** A salvage says that an absent server may have a block, but its image and its JSON mark that block as lost.
+- **4120.** After both copies of a page of its journal are lost, [a sound disk can turn suspect](4120-reused-slots-make-a-disk-suspect.md) until `clear-suspect`.
+- **Under overload, once each:** the case of 893 could not read a full disk within 3 s, and a coordinator that was restarted in an upgrade did not vote within a minute.
 - **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It may be 3303.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
 - **A server that had been lossy took its shards back,** and one node's calls [waited 3.2 s](../promise-check-15.md#what-failed). It did not recur in 24 further spells.
