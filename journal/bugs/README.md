@@ -109,6 +109,7 @@ No answer is wrong.
   [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
 - **[3511](3511-a-salvage-gave-up-an-absent-servers-block.md).** A salvage says that an absent server may have a block, but its image and its JSON mark that block as lost.
 - **4120.** After both copies of a page of its journal are lost, [a sound disk can turn suspect](4120-reused-slots-make-a-disk-suspect.md) until `clear-suspect`.
+- **310 also shows under 300 nodes** if the host withholds a quarter of its time or more. There `all_servers_restart_under_a_crowd.py` failed its set-up in 4 runs of 4, and in 1 of 1 before the fixes of 0.7.0. So it is an expected failure again, and CI no longer demands it.
 - **Under overload, once each:** the case of 893 could not read a full disk within 3 s, and a coordinator that was restarted in an upgrade did not vote within a minute.
 - **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It may be 3303.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
