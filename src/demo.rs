@@ -29,6 +29,7 @@ pub fn run(global: &Global) -> Result<()> {
     remark(format!("Starting 3 coordinators and {servers} storage servers on {cores} cores."));
     let spec = Spec {
         servers: Some(servers),
+        can_grow: true,
         ram: Some(RAM),
         flash_latency: Some(FLASH_LATENCY),
         ..Spec::default()

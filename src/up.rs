@@ -55,13 +55,21 @@ impl Settings {
     pub fn spec(&self) -> Spec {
         let Self { ram, threads, flash_latency, flash_cache, disk_latency, sync_latency } = *self;
         let threads = threads.map(Threads::Each);
-        Spec { servers: None, ram, threads, flash_latency, flash_cache, disk_latency, sync_latency }
+        Spec {
+            ram,
+            threads,
+            flash_latency,
+            flash_cache,
+            disk_latency,
+            sync_latency,
+            ..Spec::default()
+        }
     }
 }
 
 pub fn run(Options { dir, servers, settings }: Options) -> Result<()> {
     let stop = Stop::on_signal()?;
-    let spec = Spec { servers, ..settings.spec() };
+    let spec = Spec { servers, can_grow: true, ..settings.spec() };
     let mut cluster = LocalCluster::prepare(&env::current_exe()?, &dir, &spec)?;
     let is_crowded =
         cores::leave_some_for_nodes(cluster.file().servers.len()).context("cannot choose cores")?;

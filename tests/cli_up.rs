@@ -64,6 +64,7 @@ fn data_is_whole_however_up_ends() {
     let dir = scratch.path().join("my cluster");
     let mut up = Up::start(&dir, "--servers 2 --ram 8MiB --flash-latency 250us");
     assert_eq!(up.onecopy("status").json()["healthy"], true);
+    assert_eq!(up.onecopy("status").json()["shards"]["total"], 256, "as `init` gives");
     up.onecopy("volume create db --size 1GiB").ok();
     let blocks = (0..8).map(|stripe| stripe * 100);
     for (round, ending) in (0..).zip([Signal::INT, Signal::TERM, Signal::KILL]) {

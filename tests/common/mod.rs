@@ -37,7 +37,7 @@ impl TestCluster {
         Self::with(&small(servers))
     }
 
-    /// The same with as many shards as `init` gives, and not `up`'s few. Tests of faults take this.
+    /// The same with as many shards as `init` gives, and not the fewest. Tests of faults take this.
     pub fn like_init(servers: u32) -> Self {
         Self::like_init_with(&small(servers))
     }

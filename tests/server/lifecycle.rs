@@ -16,6 +16,7 @@ use crate::common::{BINARY, TestCluster, eventually, scratch, server};
 use crate::{FIRST, status};
 
 const SMALL: Spec = Spec {
+    can_grow: false,
     servers: Some(2),
     ram: Some(1 << 20),
     flash_latency: None,

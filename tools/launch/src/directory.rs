@@ -22,6 +22,8 @@ const DEFAULT_SERVERS: u32 = 3;
 pub struct Spec {
     /// How many storage servers. An existing cluster must have as many.
     pub servers: Option<u32>,
+    /// Gives a new cluster the shards that `init` writes. Without, it has the fewest that it can.
+    pub can_grow: bool,
     /// Each server's cache RAM, in bytes.
     pub ram: Option<u64>,
     /// Each server's lanes.
@@ -185,6 +187,7 @@ fn create(dir: &Path, spec: &Spec) -> Result<(ClusterFile, Vec<Port>), LaunchErr
     let coordinators = Vec::from_iter(addresses.by_ref().take(COORDINATORS));
     let mut file = ClusterFile::new(coordinators, addresses.by_ref().take(servers));
     file.trial = true;
+    file.shards = spec.can_grow.then(|| file.shards_for_growth());
     file.addresses_mut().for_each(|(_, metrics)| *metrics = addresses.next());
     if file.roles().any(|role| data_dir(dir, role).exists()) {
         return Err(LaunchError::NoClusterFile(dir.into()));
