@@ -4,7 +4,7 @@ mod volumes;
 
 use std::sync::Arc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use onecopy_auth::Credential;
 use onecopy_map_rules::{
@@ -19,6 +19,7 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{Serial, ServerId, ShardId};
 
 use crate::messages::{Answer, Call};
+use crate::patience::Patience;
 use crate::race::{FirstTry, Racers};
 use crate::roster::Roster;
 use crate::{ClusterFile, ServerEntry, VoterSet};
@@ -113,7 +114,7 @@ impl Control {
     }
 
     fn map_by(&self, call: Call) -> Result<ClusterMap, ControlError> {
-        match self.racers.call(call, self.deadline())? {
+        match self.racers.call(call, &mut self.patience())? {
             Answer::Map(map) => Ok(map),
             _ => Err(wrong_answer()),
         }
@@ -121,7 +122,7 @@ impl Control {
 
     /// The servers that have seen a later map than the coordinators'. Version 5 keeps no such list.
     pub fn servers_ahead(&self) -> Result<Vec<ServerId>, ControlError> {
-        match self.racers.call(Call::Ahead, self.deadline())? {
+        match self.racers.call(Call::Ahead, &mut self.patience())? {
             Answer::Ahead(servers) => Ok(servers),
             _ => Err(wrong_answer()),
         }
@@ -223,12 +224,14 @@ impl Control {
 
     /// The set of coordinators that is at work.
     pub fn voter_set(&self) -> Result<VoterSet, ControlError> {
-        self.racers.race(Call::Volumes, self.deadline()).map(|_| self.racers.roster.voter_set())
+        self.racers
+            .race(Call::Volumes, &mut self.patience())
+            .map(|_| self.racers.roster.voter_set())
     }
 
     /// The highest id that a coordinator has had. A new one's must be above it.
     pub fn highest_coordinator_id(&self) -> Result<u32, ControlError> {
-        match self.racers.call(Call::HighestId, self.deadline())? {
+        match self.racers.call(Call::HighestId, &mut self.patience())? {
             Answer::HighestId(id) => Ok(id),
             _ => Err(wrong_answer()),
         }
@@ -236,14 +239,14 @@ impl Control {
 
     /// Hands the map to the next set of coordinators, which must all be running.
     pub fn change_coordinators(&self, next: VoterSet) -> Result<(), ControlError> {
-        match self.racers.race(Call::ChangeVoters(next), self.deadline())? {
+        match self.racers.race(Call::ChangeVoters(next), &mut self.patience())? {
             Answer::VotersChanged(result) => result.map_err(ControlError::Rejected),
             _ => Err(wrong_answer()),
         }
     }
 
-    fn deadline(&self) -> Instant {
-        crate::connection::after(self.timeout)
+    fn patience(&self) -> Patience {
+        Patience::new(self.timeout)
     }
 
     /// Carries out `action` on whatever the map is by then.
@@ -258,18 +261,16 @@ impl Control {
         like: &Action,
         mut decide: impl FnMut() -> Result<Action, E>,
     ) -> Result<Outcome, E> {
-        let mut deadline = self.deadline();
-        let mut basis = self.basis(like, deadline)?;
+        let patience = &mut self.patience();
+        let mut basis = self.basis(like, patience)?;
         loop {
-            let began = Instant::now();
-            let action = decide()?;
-            deadline += began.elapsed();
-            match self.execute(Order { id, basis, action }, deadline) {
+            let action = patience.aside(&mut decide)?;
+            match self.execute(Order { id, basis, action }, patience) {
                 Err(ControlError::Refused(Refusal::Stale)) => {}
                 result => return Ok(result?),
             }
             thread::sleep(MAX_BACKOFF.mul_f64(random::fraction()));
-            let before = std::mem::replace(&mut basis, self.basis(like, deadline)?);
+            let before = std::mem::replace(&mut basis, self.basis(like, patience)?);
             // The order may have applied unseen, and its receipt be gone by now.
             if basis.abs_diff(before) > (RECEIPTS - CUT_TOGETHER) as u64 {
                 return Err(
@@ -279,15 +280,15 @@ impl Control {
         }
     }
 
-    fn basis(&self, action: &Action, deadline: Instant) -> Result<u64, ControlError> {
-        match self.racers.call(Call::Basis(action.clone()), deadline)? {
+    fn basis(&self, action: &Action, patience: &mut Patience) -> Result<u64, ControlError> {
+        match self.racers.call(Call::Basis(action.clone()), patience)? {
             Answer::Basis(basis) => Ok(basis),
             _ => Err(wrong_answer()),
         }
     }
 
-    fn execute(&self, order: Order, deadline: Instant) -> Result<Outcome, ControlError> {
-        match self.racers.call(Call::Execute(order), deadline)? {
+    fn execute(&self, order: Order, patience: &mut Patience) -> Result<Outcome, ControlError> {
+        match self.racers.call(Call::Execute(order), patience)? {
             Answer::Executed(result) => Ok(result?),
             _ => Err(wrong_answer()),
         }

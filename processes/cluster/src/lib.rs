@@ -19,6 +19,7 @@ mod host_notes;
 mod identity;
 mod link;
 pub mod messages;
+mod patience;
 mod race;
 mod relocation;
 mod roll_call;

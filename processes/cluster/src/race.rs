@@ -19,6 +19,7 @@ use onecopy_os::sync::Mutex;
 use crate::connection::{self, Failure, after, describe};
 use crate::link::LinkCalls;
 use crate::messages::{Answer, Call};
+use crate::patience::Patience;
 use crate::roster::Roster;
 use crate::{ControlError, CoordinatorEntry};
 
@@ -94,14 +95,14 @@ impl Racers {
         self.credential.clone().inspect(Credential::refresh).map_err(ControlError::Rejected)
     }
 
-    pub fn call(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
+    pub fn call(&self, call: Call, patience: &mut Patience) -> Result<Answer, ControlError> {
         // Half of a short timeout is left for the others.
-        let alone = ALONE.min(deadline.saturating_duration_since(Instant::now()) / 2);
-        self.first_try.call(&call, after(alone)).map_or_else(|| self.race(call, deadline), Ok)
+        let alone = ALONE.min(patience.left() / 2);
+        self.first_try.call(&call, after(alone)).map_or_else(|| self.race(call, patience), Ok)
     }
 
     /// On new connections, whose welcomes tell of the present set of coordinators.
-    pub fn race(&self, call: Call, deadline: Instant) -> Result<Answer, ControlError> {
+    pub fn race(&self, call: Call, patience: &mut Patience) -> Result<Answer, ControlError> {
         // The runners stop when this is dropped.
         let call = Arc::new(call);
         let members = self.roster.to_dial();
@@ -120,9 +121,8 @@ impl Racers {
             onecopy_os::thread::spawn("map-call", racer).map_err(ControlError::Thread)?;
         }
         let mut failures: Vec<_> = (0..count).map(|_| Failure::Silent).collect();
-        while let Some(left) = deadline.checked_duration_since(Instant::now())
-            && let Ok((index, result)) = inbox.recv_timeout(left)
-        {
+        while let Some(wait) = patience.next_wait() {
+            let Ok((index, result)) = inbox.recv_timeout(wait) else { continue };
             match result {
                 Ok((answer, connection)) => {
                     self.first_try.keep(connection.into());
@@ -132,7 +132,7 @@ impl Racers {
                 Err(failure) => failures[index] = failure,
             }
             if self.roster.to_dial() != members {
-                return self.race(Arc::unwrap_or_clone(call), deadline);
+                return self.race(Arc::unwrap_or_clone(call), patience);
             }
             if failures.iter().filter(|failure| failure.needs_operator()).count() > count / 2 {
                 break;

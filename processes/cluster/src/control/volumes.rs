@@ -18,7 +18,7 @@ use crate::messages::{Answer, Call, MAX_FOLD_PROOFS, MapMark};
 impl Control {
     /// Every volume.
     pub fn volumes(&self) -> Result<Volumes, ControlError> {
-        match self.racers.call(Call::Volumes, self.deadline())? {
+        match self.racers.call(Call::Volumes, &mut self.patience())? {
             Answer::Volumes(volumes) => Ok(volumes),
             _ => Err(wrong_answer()),
         }
@@ -79,7 +79,7 @@ impl Control {
             }
             let action = Action::Volume { volume: volume.into(), edit: VolumeEdit::Resize(blocks) };
             let order = Order { id: random::number(), basis: volumes.revision, action };
-            match self.execute(order, self.deadline()) {
+            match self.execute(order, &mut self.patience()) {
                 Err(ControlError::Refused(Refusal::Stale)) => {}
                 outcome => return as_volume(outcome?).map(Some),
             }
@@ -95,7 +95,7 @@ impl Control {
     ) -> Result<Volume, ControlError> {
         let action = Action::Volume { volume: volume.into(), edit: VolumeEdit::FinishShrink };
         let order = Order { id: random::number(), basis: revision, action };
-        as_volume(self.execute(order, self.deadline())?)
+        as_volume(self.execute(order, &mut self.patience())?)
     }
 
     /// Turns a volume's victim cache on or off.
@@ -162,7 +162,7 @@ impl Control {
         if !self.remembers_clients()? {
             return Ok(false);
         }
-        match self.racers.call(Call::OutdatedClients(volume), self.deadline())? {
+        match self.racers.call(Call::OutdatedClients(volume), &mut self.patience())? {
             Answer::OutdatedClients(has_some) => Ok(has_some),
             _ => Err(wrong_answer()),
         }
@@ -171,7 +171,7 @@ impl Control {
     /// Has the coordinators log that the credential does not allow using this volume, if they can.
     pub fn report_refusal(&self, volume: &str) {
         if self.map().is_ok_and(|map| map.version >= ClusterVersion(7)) {
-            _ = self.racers.call(Call::Open(volume.into()), self.deadline());
+            _ = self.racers.call(Call::Open(volume.into()), &mut self.patience());
         }
     }
 
@@ -240,19 +240,19 @@ impl Control {
     /// See [`Call::Folded`].
     pub fn show_folded(&self, id: VolumeId, proofs: &[FoldProof]) -> Result<(), ControlError> {
         for some in proofs.chunks(MAX_FOLD_PROOFS) {
-            self.racers.call(Call::Folded(id, some.to_vec()), self.deadline())?;
+            self.racers.call(Call::Folded(id, some.to_vec()), &mut self.patience())?;
         }
         Ok(())
     }
 
     /// Keeps a temporary snapshot for another while.
     pub fn still_reading(&self, snapshot: VolumeId) -> Result<(), ControlError> {
-        self.racers.call(Call::StillReading(snapshot), self.deadline()).map(drop)
+        self.racers.call(Call::StillReading(snapshot), &mut self.patience()).map(drop)
     }
 
     /// How far the map has got, unless it does not descend from `earlier`.
     pub fn mark(&self, earlier: Option<MapMark>) -> Result<Option<MapMark>, ControlError> {
-        match self.racers.call(Call::Mark(earlier), self.deadline())? {
+        match self.racers.call(Call::Mark(earlier), &mut self.patience())? {
             Answer::Mark(mark) => Ok(mark),
             _ => Err(wrong_answer()),
         }
@@ -263,7 +263,7 @@ impl Control {
         &self,
         volume: VolumeId,
     ) -> Result<Option<(Pairing, Option<PartialRound>)>, ControlError> {
-        match self.racers.call(Call::Pairing(volume), self.deadline())? {
+        match self.racers.call(Call::Pairing(volume), &mut self.patience())? {
             Answer::Pairing(pairing) => Ok(pairing.map(|it| *it)),
             _ => Err(wrong_answer()),
         }
