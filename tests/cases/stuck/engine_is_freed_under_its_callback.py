@@ -29,6 +29,7 @@ int main(int argc, char **argv) {
   if (onecopy_connect(file, 0, &client) || onecopy_volume_open(client, "db", &volume)) return 2;
   if (onecopy_engine_open(file, "db", &(OnecopyEngineOptions){.access = ONECOPY_SHARED, .on_recall = on_recall}, &engine)) return 2;
   for (int block = 0; block < 256; block++) if (onecopy_engine_write(engine, block, bytes, 0, 0)) return 2;
+  alarm(5);  // The writes above take as long as the disk does.
   if (onecopy_discard(volume, 0, 256)) return 2;
   onecopy_engine_free(engine);
   onecopy_volume_free(volume);
@@ -39,7 +40,7 @@ small_cluster()
 oc("volume", "create", "db", "--size", "8MiB", check=True)
 program = build(SOURCE)
 for extra in ([], ["MALLOC_PERTURB_=165"]):
-    ends = [run("env", *extra, program, int(sys.argv[-1] != "control"), seconds=5) for _ in range(20)]
+    ends = [run("env", *extra, program, int(sys.argv[-1] != "control")) for _ in range(20)]
     bad = [end for end in ends if end[0] != 0]
     print(f"{len(bad)} of {len(ends)} hosts crashed or hung in onecopy_engine_free {extra}: {bad[:1]}")
 sys.exit(1 if bad else 0)
