@@ -33,7 +33,10 @@ pub fn run(options: &[&str], selection: &[&str]) -> Result<()> {
     Pass::run(&[options, selection].concat())?.result().and(examples)
 }
 
-/// First the tests with cores of their own, and then the others. Those that only compute run beside both.
+/// First all that no crowd can fail, then the tests with cores of their own, and then the others.
+///
+/// Idle priority does not keep the first from harming the rest: a virtual machine whose cores are
+/// all busy gets less of each from its host.
 fn run_in_passes(cores: usize) -> Result<()> {
     begin()?;
     let pass = |filter: &str, at_once: usize| {
@@ -45,11 +48,12 @@ fn run_in_passes(cores: usize) -> Result<()> {
         run_examples()
     };
     let ran = beside(compute, || {
-        passes.push(pass("group(cores-*)", cores)?);
-        passes.push(pass("not (group(cores-*) | group(background))", cores)?);
+        passes.push(pass("group(any-*)", cores)?);
         Ok(())
     });
     passes.extend(computed);
+    passes.push(pass("group(cores-*)", cores)?);
+    passes.push(pass("not (group(cores-*) | group(any-*) | group(background))", cores)?);
     passes.iter().for_each(|pass| eprint!("{}", pass.summary));
     passes.iter().flat_map(Pass::panics).for_each(|line| eprintln!("{line:.300}"));
     passes.iter().try_for_each(Pass::result).and(ran)

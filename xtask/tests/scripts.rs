@@ -10,9 +10,9 @@ use libtest_mimic::{Arguments, Trial};
 const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/..");
 const BINARY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../debug/onecopy");
 const POSTGRES: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/postgres/install");
-const CASES: [(&str, &str); 2] = [
-    ("fixed_bugs", include_str!("../../tests/cases/fixed.txt")),
-    ("known_issues", include_str!("../../tests/cases/open.txt")),
+const CASES: [(&str, &str, &str); 2] = [
+    ("fixed_bugs", "--fixed", include_str!("../../tests/cases/fixed.txt")),
+    ("known_issues", "--open", include_str!("../../tests/cases/open.txt")),
 ];
 const RUN_CASES: &str = "tests/cases/run";
 
@@ -25,14 +25,14 @@ fn main() -> ExitCode {
         ),
         script("the_manual_and_the_cases_name_the_same_issues", RUN_CASES, &["--check"]),
     ];
-    // One test runs every case of its script, in both lists.
-    let mut seen = HashSet::new();
-    for (module, list) in CASES {
+    for (module, flag, list) in CASES {
+        // One test runs every case that the list has of its script.
+        let mut seen = HashSet::new();
         let words = list.lines().filter(|it| !it.starts_with('#')).flat_map(|it| it.split(' '));
         let scripts = words.filter(|it| it.ends_with(".py") || it.ends_with(".sh"));
         for case in scripts.filter(|&it| seen.insert(it)) {
             let name = format!("{module}::{case}");
-            tests.push(script(&name, RUN_CASES, &["--binary", BINARY, case]));
+            tests.push(script(&name, RUN_CASES, &["--binary", BINARY, flag, case]));
         }
     }
     libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
