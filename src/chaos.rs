@@ -10,6 +10,6 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
         return Ok(());
     };
     global.print(&report, &report)?;
-    ensure!(report.passed(), "a promise was broken or could not be checked; see the report");
+    ensure!(report.passed(), "a promise was broken or could not be checked: {}", report.failures());
     Ok(())
 }

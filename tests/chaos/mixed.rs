@@ -19,7 +19,12 @@ pub fn passes(run: Onecopy) -> Value {
     let output = run.arg("--seed=1").arg("--json").arg("--dir").arg(dir.path()).output();
     let [report, progress] = [&output.stdout, &output.stderr].map(|it| String::from_utf8_lossy(it));
     println!("{progress}\n{report}");
-    assert!(output.status.success(), "{}", output.status);
+    assert!(
+        output.status.success(),
+        "{}: {}",
+        output.status,
+        progress.lines().last().unwrap_or("")
+    );
     dir.disable_cleanup(false);
     serde_json::from_str(&report).unwrap()
 }

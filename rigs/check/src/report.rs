@@ -32,6 +32,12 @@ impl Report {
     pub fn passed(&self) -> bool {
         self.verdicts.iter().all(Verdict::passed)
     }
+
+    /// One line with the promises that did not pass, each with its first example.
+    pub fn failures(&self) -> String {
+        let failed = self.verdicts.iter().filter(|it| !it.passed());
+        Vec::from_iter(failed.map(Verdict::in_brief)).join("; ")
+    }
 }
 
 impl fmt::Display for Report {

@@ -6,6 +6,8 @@ use serde::Serialize;
 
 /// How many violations are kept in full.
 const EXAMPLES: usize = 5;
+/// How many characters of the first are given in brief. One may hold a cluster's whole status.
+const BRIEF: usize = 600;
 
 /// What a check found.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -40,16 +42,27 @@ impl Verdict {
     pub fn passed(&self) -> bool {
         self.violations == 0 && self.not_checked.is_none()
     }
+
+    /// One line, with the beginning of its first example.
+    pub(crate) fn in_brief(&self) -> String {
+        let detail = self.examples.first().or(self.not_checked.as_ref());
+        let words = Vec::from_iter(detail.into_iter().flat_map(|it| it.split_whitespace()));
+        let beginning = String::from_iter(words.join(" ").chars().take(BRIEF));
+        format!("{} {}: {beginning}", self.promise, self.result())
+    }
+
+    fn result(&self) -> String {
+        match (self.violations, &self.not_checked) {
+            (0, None) => "ok".to_owned(),
+            (0, Some(_)) => "NOT CHECKED".to_owned(),
+            (count, _) => format!("VIOLATED x{count}"),
+        }
+    }
 }
 
 impl fmt::Display for Verdict {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let result = match (self.violations, &self.not_checked) {
-            (0, None) => "ok".to_owned(),
-            (0, Some(_)) => "NOT CHECKED".to_owned(),
-            (count, _) => format!("VIOLATED x{count}"),
-        };
-        writeln!(f, "{:<22} {result:<13} {}", self.promise, self.examined)?;
+        writeln!(f, "{:<22} {:<13} {}", self.promise, self.result(), self.examined)?;
         let details = self.not_checked.iter().chain(&self.examples);
         details.flat_map(|text| text.lines()).try_for_each(|line| writeln!(f, "    {line}"))
     }

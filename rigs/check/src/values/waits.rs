@@ -25,12 +25,27 @@ fn is_excused<N: Node>(call: &Call<N>, faults: &[Fault]) -> bool {
     call.node.is_doomed() || faults.iter().any(|fault| excuses(fault, call))
 }
 
+/// With how long it took, and where in the run that was.
+fn describe<N: Node>(call: &Call<N>, faults: &[Fault]) -> String {
+    let when = match faults.iter().rfind(|fault| fault.start <= call.end) {
+        Some(Fault { kind, target, start, end, .. }) => format!(
+            "until {:.1?} after the start of {kind} ({target}), which lasted {:.1?}",
+            call.end - *start,
+            *end - *start
+        ),
+        None => "before any fault".into(),
+    };
+    format!("{:.1?}, {when}: {call:?}", call.end - call.start)
+}
+
 pub fn no_errors<N: Node>(calls: &[Call<N>], faults: &[Fault]) -> Verdict {
     let mut verdict = Verdict::on("P5, P6 no error");
     let errors = calls.iter().filter(|call| call.outcome.is_error());
     let (excused, others): (Vec<&Call<N>>, Vec<_>) =
         errors.partition(|call| is_excused(call, faults));
-    others.iter().for_each(|call| verdict.violated(|| format!("error: {call:?}")));
+    others
+        .iter()
+        .for_each(|call| verdict.violated(|| format!("error: {}", describe(call, faults))));
     verdict.examined = format!("every answer; {} errors that are excused", excused.len());
     verdict
 }
@@ -43,7 +58,7 @@ pub fn check<N: Node>(
     let mut verdict = Verdict::on("P6 failover");
     let bound = Vec::from_iter(calls.iter().filter(|call| !is_excused(call, faults)));
     for call in bound.iter().filter(|call| call.end - call.start > RESUME_LIMIT) {
-        verdict.violated(|| format!("slow: {call:?}"));
+        verdict.violated(|| format!("slow: {}", describe(call, faults)));
     }
     let mut by_kind = BTreeMap::<&str, Vec<[Duration; 2]>>::new();
     for fault in
@@ -59,7 +74,9 @@ pub fn check<N: Node>(
             by_kind.entry(&fault.kind).or_default().push([resumed, longest]);
         }
     }
-    verdict.examined = format!("{} faults, and every wait", faults.len());
+    let longest = bound.iter().map(|call| call.end - call.start).max().unwrap_or_default();
+    verdict.examined =
+        format!("{} faults, and every wait; the longest took {longest:.1?}", faults.len());
     let sum_up = |(kind, costs): (&str, Vec<[Duration; 2]>)| Resumption {
         kind: kind.to_owned(),
         faults: costs.len(),
