@@ -118,7 +118,7 @@ impl<F: Frames + ?Sized> Node<F> {
     /// The primary cannot know of a hidden frame, nor of a buffer that has no grant.
     fn surely_lacks(&self, addr: BlockAddr) -> bool {
         // Until an attachment starts, the one before it may trust its buffers.
-        let is_too_early = self.attaching.is_some() && !self.is_attached();
+        let is_too_early = self.lacks_attachment();
         let may_hold = is_too_early || self.has_or_awaits(addr) || self.ahead.is_ungranted(addr);
         !may_hold || !Guard::HintSkipsOwnBuffers.holds()
     }

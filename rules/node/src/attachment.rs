@@ -61,6 +61,13 @@ impl Attaching {
             AttachmentState::Clearing | AttachmentState::Waiting(_) | AttachmentState::Started(_)
         )
     }
+
+    /// Whether one answer now and then is enough.
+    fn asks_in_turn(&self, now: Time) -> bool {
+        // A node that looks asks every primary, so it meets a sharer that any of them has heard.
+        let is_known = self.shares && self.state != AttachmentState::Looking;
+        is_known || self.awaited.is_empty() && self.leased_until - now > ASK_ALL_BELOW
+    }
 }
 
 impl<F: Frames + ?Sized> Node<F> {
@@ -73,8 +80,8 @@ impl<F: Frames + ?Sized> Node<F> {
         self.tend_attachment(io);
     }
 
-    /// Tells every primary from now on that it serves `volume` without an attachment. It is
-    /// `Looking` until each has answered.
+    /// Tells the primaries that it serves `volume` without an attachment. It is `Looking` until
+    /// each has answered, and from then on tells them in turn.
     pub fn share(&mut self, io: &mut Io<'_, F>, volume: VolumeId) {
         self.await_every_shard(volume, AttachmentState::Looking, Attended::UNSURE).shares = true;
         self.tend_attachment(io);
@@ -107,6 +114,11 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Whether its owner keeps buffers whatever becomes of their grants.
     pub(super) fn is_attached(&self) -> bool {
         matches!(self.attachment_state(), Some(AttachmentState::Started(_)))
+    }
+
+    /// Whether it wants an attachment that has yet to start, or has ended.
+    pub(super) fn lacks_attachment(&self) -> bool {
+        self.attaching.as_ref().is_some_and(|it| !it.shares) && !self.is_attached()
     }
 
     /// What its requests carry. An attachment that was superseded keeps it, and is refused for it.
@@ -146,7 +158,7 @@ impl<F: Frames + ?Sized> Node<F> {
         let mut servers: Vec<_> = self.shards.iter().filter_map(|shard| shard.primary()).collect();
         servers.sort_unstable();
         servers.dedup();
-        if it.awaited.is_empty() && it.leased_until - io.now > ASK_ALL_BELOW && servers.len() > 1 {
+        if it.asks_in_turn(io.now) && servers.len() > 1 {
             servers = vec![servers[it.turn % servers.len()]];
         }
         for server in servers {

@@ -72,6 +72,18 @@ impl Sim {
         self.nodes[node].drive_all(&mut self.world, |it, io| it.look_at(io, VOLUME, false));
     }
 
+    /// Has a node say from now on that it shares the volume.
+    pub fn share(&mut self, node: usize) {
+        self.nodes[node].drive_all(&mut self.world, |it, io| it.share(io, VOLUME));
+    }
+
+    /// Whether an engine's look has met such a node.
+    pub fn has_met_sharer(&mut self, node: usize) -> bool {
+        let mut has_met = false;
+        self.nodes[node].drive_all(&mut self.world, |it, _| has_met |= it.has_met_sharer());
+        has_met
+    }
+
     /// Has the coordinators name an engine as the volume's attachment, whoever has it now.
     pub fn attach(&mut self, node: usize) -> Verdict {
         let id = self.nodes[node].id().expect("it runs");

@@ -7,6 +7,7 @@ use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::{Exclusive, OneCopy};
 use onecopy_sim::{Config, Done, Host, Op, Plan, Sim, Verdict, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::session::{Failure, Placement};
 
 use crate::guards::{needs, some_seed_needs};
@@ -314,5 +315,24 @@ fn an_engine_that_has_closed_is_not_waited_for_after_an_outage() -> Verdict {
     sim.inject(&[Start(Host::Node(1))])?;
     let (found, took) = look(&mut sim)?;
     assert!(found == AttachmentState::Vacant && took < ms(300), "{found:?} after {took:?}");
+    Ok(())
+}
+
+#[test]
+fn a_sharer_tells_one_primary_at_a_time_and_is_still_met() -> Verdict {
+    const SERVERS: u32 = 8;
+    let homes = Vec::from_iter((0..SERVERS).map(|id| [id, (id + 1) % SERVERS].map(ServerId)));
+    let mut sim =
+        Sim::healthy(Config { servers: SERVERS as usize, homes, engines: 1, ..config() })?;
+    sim.share(POOL);
+    sim.run_for(ms(5000))?;
+    let before = sim.messages_of(Host::Node(POOL));
+    sim.run_for(ms(10_000))?;
+    let sent = sim.messages_of(Host::Node(POOL)) - before;
+    assert!(sent <= 110, "{sent} messages in 10 s");
+
+    sim.look(0);
+    sim.run_to(|sim| sim.attachment_state(0) == Some(AttachmentState::Vacant))?;
+    assert!(sim.has_met_sharer(0));
     Ok(())
 }

@@ -47,6 +47,15 @@ fn used_and_wasted(sim: &mut Sim) -> Verdict<[u64; 2]> {
 }
 
 #[test]
+fn a_sharer_has_its_blocks_staged() -> Verdict {
+    let mut sim = written(config())?;
+    sim.share(0);
+    hint(&mut sim, only(BLOCK), Stage)?;
+    assert_eq!(sim.read(0, BLOCK)?.1, Source::Ahead);
+    sim.finish()
+}
+
+#[test]
 fn a_block_read_ahead_is_the_one_copy_and_its_reader_keeps_it() -> Verdict {
     for method in [Fetch, Stage] {
         let mut sim = read_ahead(config(), method)?;
