@@ -6,7 +6,11 @@
 
 **Cause.** A call had 10 s by the clock. If the pause began inside a call, the call woke with no time left, and gave up before its first try on a new connection. A slow host makes that likelier, as the command spends more of its time in calls.
 
-**Fix.** A call waits in steps of 100 ms, and no step uses up more than twice that. So only the time in which the process runs counts. An order applies once however often it is sent, as before.
+**Fix.** A call waits in steps of 100 ms, and no step uses up more than twice that. So only the time in which the process runs counts.
+
+A second reader found that the first form could apply an order twice: 1,024 other orders during the pause push its receipt out, and it then looks stale. So a stale order's outcome is unknown once the call has outlasted its timeout.
+
+**Left.** The library's look-up of a volume still takes the time for its second try from the clock.
 
 **What lost.** One more try if the call ends far past its deadline. A pause that ends just before the deadline would still leave it no time.
 

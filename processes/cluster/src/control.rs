@@ -90,7 +90,7 @@ impl Control {
         }
     }
 
-    /// Sets how long a call may take.
+    /// Sets how long a call may take, not counting pauses of this process.
     #[must_use]
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
@@ -273,9 +273,7 @@ impl Control {
             let before = std::mem::replace(&mut basis, self.basis(like, patience)?);
             // The order may have applied unseen, and its receipt be gone by now.
             if basis.abs_diff(before) > (RECEIPTS - CUT_TOGETHER) as u64 {
-                return Err(
-                    ControlError::Unavailable("the order's outcome is unknown".into()).into()
-                );
+                return Err(outcome_unknown().into());
             }
         }
     }
@@ -289,10 +287,18 @@ impl Control {
 
     fn execute(&self, order: Order, patience: &mut Patience) -> Result<Outcome, ControlError> {
         match self.racers.call(Call::Execute(order), patience)? {
+            // It may have applied before the pause, and other orders have pushed its receipt out.
+            Answer::Executed(Err(Refusal::Stale)) if patience.has_overrun() => {
+                Err(outcome_unknown())
+            }
             Answer::Executed(result) => Ok(result?),
             _ => Err(wrong_answer()),
         }
     }
+}
+
+fn outcome_unknown() -> ControlError {
+    ControlError::Unavailable("the order's outcome is unknown".into())
 }
 
 fn as_loss(outcome: Outcome) -> Result<LossReport, ControlError> {

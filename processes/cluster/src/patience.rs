@@ -12,11 +12,13 @@ const STEP: Duration = Duration::from_millis(100);
 pub(crate) struct Patience {
     left: Duration,
     looked: Instant,
+    /// The pauses so far.
+    forgiven: Duration,
 }
 
 impl Patience {
     pub fn new(timeout: Duration) -> Self {
-        Self { left: timeout, looked: Instant::now() }
+        Self { left: timeout, looked: Instant::now(), forgiven: Duration::ZERO }
     }
 
     pub fn left(&mut self) -> Duration {
@@ -29,6 +31,11 @@ impl Patience {
         self.next_wait_at(Instant::now())
     }
 
+    /// Whether the call has lasted longer than its timeout, by the clock.
+    pub fn has_overrun(&mut self) -> bool {
+        self.left() < self.forgiven
+    }
+
     /// Runs `work`, whose time does not count.
     pub fn aside<T>(&mut self, work: impl FnOnce() -> T) -> T {
         self.next_wait();
@@ -39,7 +46,9 @@ impl Patience {
 
     fn next_wait_at(&mut self, now: Instant) -> Option<Duration> {
         // A busy machine makes a step somewhat late. Whatever goes beyond that was a pause.
-        let spent = (now - std::mem::replace(&mut self.looked, now)).min(2 * STEP);
+        let elapsed = now - std::mem::replace(&mut self.looked, now);
+        let spent = elapsed.min(2 * STEP);
+        self.forgiven += elapsed - spent;
         self.left = self.left.saturating_sub(spent);
         (!self.left.is_zero()).then(|| self.left.min(STEP))
     }
@@ -63,6 +72,15 @@ mod tests {
     #[test]
     fn it_lasts_as_long_as_the_timeout() {
         assert_eq!(waits_after(Duration::ZERO), Duration::from_secs(10));
+    }
+
+    #[test]
+    fn only_a_pause_that_passes_the_timeout_is_an_overrun() {
+        for (seconds, has_overrun) in [(5, false), (11, true)] {
+            let mut patience = Patience::new(Duration::from_secs(10));
+            patience.next_wait_at(patience.looked + Duration::from_secs(seconds));
+            assert_eq!(patience.has_overrun(), has_overrun);
+        }
     }
 
     #[test]

@@ -1,10 +1,12 @@
 """Three servers of 8 lanes share one core, and 300 nodes make a call a second. All the servers are killed, and started 2 s later.
 
-Must hold: no call fails, and within 40 s the cluster is whole and every node has all its links again. Usage: SCRIPT BINARY."""
+Must hold: no call fails, and within 40 s the cluster is whole and every node has all its links again.
+Usage: SCRIPT BINARY [safe]. `safe` only demands what holds on any host: no answer is wrong, and no process dies."""
 
 from loaded import *
 
 BLOCKS, LANES, NODES = 4000, 8, knob("NODES", 300)
+IS_SAFE = "safe" in sys.argv
 own, *others = sorted(os.sched_getaffinity(0))
 os.sched_setaffinity(0, [own])
 boot(3, threads=LANES)
@@ -30,7 +32,7 @@ def seconds_until_whole():
         time.sleep(0.5)
 
 
-if seconds_until_whole() is None:
+if seconds_until_whole() is None and not IS_SAFE:
     sys.exit("set-up failed: " + health())
 time.sleep(5)
 before = dials()
@@ -44,7 +46,7 @@ count = dials() - before
 time.sleep(5)
 seen = ledger()
 verdict(
-    took is not None and not (seen["failed"] or seen["wrong"] or dead()),
+    not (seen["wrong"] or dead()) and (IS_SAFE or took is not None and not seen["failed"]),
     f"whole after {took} s and {count} dials, for {3 * LANES * NODES} links; the longest call took "
     f"{seen['longest'] / 1e9:.1f} s, {seen['failed']} failed, and {seen['wrong']} answers were wrong",
 )

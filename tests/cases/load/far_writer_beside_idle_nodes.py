@@ -1,8 +1,9 @@
 """A node whose round trip is 50 ms keeps 128 writes in flight, beside 130 nodes that read a block a second.
 
-Must hold: those nodes leave it a quarter of its rate. A node moves one window in a round trip, so the servers' windows must
-take a quarter of its writes for most of the time. The rate itself follows the CPU that the 137 processes get.
-Usage: SCRIPT BINARY [control]. The control has 4 of those nodes."""
+Must hold: those nodes leave it a quarter of its rate. A node moves one window in a round trip, so each server's window must
+take a quarter of the writes that it leads, for most of the time.
+Usage: SCRIPT BINARY [rate] [control]. `rate` also compares the rates themselves, which needs a quiet host.
+The control has 4 of those nodes."""
 
 import statistics
 
@@ -28,10 +29,15 @@ def windows():
     return [int(it) // BLOCK for it in re.findall(r"snd_wnd:(\d+)", sockets)]
 
 
+def rate():
+    return rig.done(rig.load("n0", WRITES=1, DEPTH=DEPTH, PLACE=2, FIRST=4096, SECS=4))["w"]["per_s"]
+
+
 def connections():
     return sh(*rig.at("s0"), "ss", "-tnH", "src", ":7400", "dst", rig.ip("n1")).stdout.count("\n")
 
 
+alone = rate() if "rate" in sys.argv else None
 for _ in range(NODES):
     rig.load("n1", RATE=1, SCAN=1, SECS=240, CACHE=1 << 20, ME=len(rig.kids))
 deadline = time.monotonic() + 60
@@ -39,13 +45,15 @@ while connections() < NODES:
     if time.monotonic() > deadline:
         sys.exit(f"set-up failed: only {connections()} nodes have connected")
     time.sleep(0.5)
+if alone and 4 * (beside := rate()) < alone:
+    verdict(False, f"a far node writes {alone} blocks a second alone, and {beside} beside {NODES} idle nodes")
 writer, seen = rig.load("n0", WRITES=1, DEPTH=DEPTH, PLACE=2, FIRST=4096, TOTAL=WRITES, SECS=120), []
 while writer.poll() is None:
     if offered := windows():
-        seen.append(sum(offered))
+        seen.append(min(offered))
     time.sleep(0.1)
 wrote, window = rig.done(writer)["w"], statistics.median(seen)
 verdict(
-    4 * window >= DEPTH and wrote["n"] >= WRITES,
-    f"beside {NODES} idle nodes a far one may send {window:.0f} blocks in a round trip, and writes {wrote['per_s']} a second",
+    4 * window >= DEPTH / 2 and wrote["n"] >= WRITES,
+    f"beside {NODES} idle nodes a far one may send each server {window:.0f} blocks in a round trip, and writes {wrote['per_s']} a second",
 )

@@ -39,8 +39,10 @@ int main(int argc, char **argv) {
 small_cluster()
 oc("volume", "create", "db", "--size", "8MiB", check=True)
 program = build(SOURCE)
+failures = 0
 for extra in ([], ["MALLOC_PERTURB_=165"]):
     ends = [run("env", *extra, program, int(sys.argv[-1] != "control")) for _ in range(20)]
     bad = [end for end in ends if end[0] != 0]
     print(f"{len(bad)} of {len(ends)} hosts crashed or hung in onecopy_engine_free {extra}: {bad[:1]}")
-sys.exit(1 if bad else 0)
+    failures += len(bad)
+sys.exit(1 if failures else 0)
