@@ -310,7 +310,8 @@ impl<F: Frames + ?Sized> Node<F> {
     pub fn tick(&mut self, io: &mut Io<'_, F>) {
         self.stalls.tick(io.now);
         self.ticks += 1;
-        self.traffic.tick(self.links_in_use());
+        let links = self.links_in_use();
+        self.traffic.tick(links);
         self.tend_links(io);
         self.tend_attachment(io);
         self.tend_borrowing(io.now);
