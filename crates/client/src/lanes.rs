@@ -100,9 +100,7 @@ impl Site<'_> {
         let usual = servers.iter().map(|&server| known.of(server).count()).max().unwrap_or(1);
         let mut guessed = known.clone();
         for &server in servers.iter().filter(|&&server| !known.has_told(server)) {
-            let entry = self.file.server(server);
-            let leading = entry.map_or(usual, |it| self.file.leading_lanes_of(it, usual));
-            guessed.learn(server, LaneTable::deal_leading_on(server, shards, leading, usual));
+            guessed.learn(server, LaneTable::deal(server, shards, usual));
         }
         Ok((Shares::deal(shards, &guessed, most), known))
     }

@@ -8,9 +8,6 @@ use crate::{ClusterFile, ServerEntry};
 pub const MAX_THREADS: u32 = 64;
 /// Every node keeps a connection and a lease with every lane, so a cluster has about this many.
 pub const LANES_IN_CLUSTER: usize = 256;
-/// Only requests for one lane can share a packet, so at most this many lead, or one in each server.
-/// See journal/few-lanes-lead.md.
-const LEADING_IN_CLUSTER: usize = 64;
 /// With less RAM, chance decides too much of what a lane's blocks need.
 const LEAST_LANE_RAM: u64 = 4 << 20;
 
@@ -22,17 +19,6 @@ impl ClusterFile {
         given.map_or_else(|| self.default_threads(server, cores, most), |it| it as usize)
     }
 
-    /// How many of a server's `lanes` lead its shards. All do if the file sets their number.
-    pub fn leading_lanes_of(&self, server: &ServerEntry, lanes: usize) -> usize {
-        if let Ok(leading) = std::env::var("ONECOPY_LEADING") {
-            return lanes.min(leading.parse().unwrap());
-        }
-        match server.threads.or(self.threads) {
-            Some(_) => lanes,
-            None => lanes.min(evenly_loaded(LEADING_IN_CLUSTER / self.servers.len().max(1))),
-        }
-    }
-
     fn default_threads(&self, server: &ServerEntry, cores: usize, most: usize) -> usize {
         // Only this machine can reach a loopback address, so the database nodes run here too.
         let cores = if server.address.is_loopback() { cores / 2 } else { cores };
@@ -41,13 +27,9 @@ impl ClusterFile {
             .min(cores / on_host.count().max(1))
             .min(LANES_IN_CLUSTER / self.servers.len().max(1))
             .min((self.ram_of(server) / LEAST_LANE_RAM) as usize);
-        evenly_loaded(most)
+        // Further lanes would leave the busiest with as many shards.
+        SHARDS_LED.div_ceil(SHARDS_LED.div_ceil(most.max(1)))
     }
-}
-
-/// At `most` so many lanes, and at least one. Further ones would leave the busiest with as many shards.
-fn evenly_loaded(most: usize) -> usize {
-    SHARDS_LED.div_ceil(SHARDS_LED.div_ceil(most.max(1)))
 }
 
 #[cfg(test)]

@@ -310,8 +310,7 @@ impl<F: Frames + ?Sized> Node<F> {
     pub fn tick(&mut self, io: &mut Io<'_, F>) {
         self.stalls.tick(io.now);
         self.ticks += 1;
-        let links = self.links_in_use();
-        self.traffic.tick(links);
+        self.traffic.tick(self.links_in_use());
         self.tend_links(io);
         self.tend_attachment(io);
         self.tend_borrowing(io.now);

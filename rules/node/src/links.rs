@@ -465,10 +465,12 @@ impl<F: Frames + ?Sized> Node<F> {
         self.links.values().filter_map(|link| link.quickest).min().unwrap_or_default()
     }
 
-    /// Those that share its requests. A server's lane that only mirrors gets none.
-    pub(super) fn links_in_use(&mut self) -> usize {
-        self.find_leaders();
-        self.leaders.len().div_ceil(self.shares.count())
+    /// Those that share its requests.
+    pub(super) fn links_in_use(&self) -> usize {
+        match self.shares.count() {
+            1 => self.links.len(),
+            _ => self.links.wanted(),
+        }
     }
 
     pub(super) fn led_by(&self, server: ServerLane) -> Vec<ShardId> {

@@ -160,16 +160,11 @@ impl<F: Frames + ?Sized> Node<F> {
     /// Whether it may dial a server that it does not need in this tick. In a large cluster the lanes
     /// take turns, so that a node's start costs the servers no more than with one.
     pub(super) fn may_get_in_touch(&mut self) -> bool {
-        self.find_leaders();
-        self.leaders.len() <= FEW_LINKS || self.ticks % self.shares.count() == self.lane.0.into()
-    }
-
-    /// Lists the servers' lanes that should lead a shard, unless it has since they last changed.
-    pub(super) fn find_leaders(&mut self) {
-        if self.leaders.is_empty() {
+        if self.leaders.is_empty() && self.shares.count() > 1 {
             let homes = self.shards.iter().map(|it| (it.entry.home[0], it.entry.shard));
             self.leaders.extend(homes.map(|(server, shard)| self.lanes.locate(server, shard)));
         }
+        self.leaders.len() <= FEW_LINKS || self.ticks % self.shares.count() == self.lane.0.into()
     }
 
     /// It may then have other servers to keep in touch with.

@@ -70,25 +70,13 @@ impl LaneTable {
     /// That of a server with one lane. Callers assume it until they are told another.
     pub const ONE: Self = Self { count: NonZeroU8::MIN, dealt: BTreeMap::new() };
 
-    /// [`Self::deal_leading_on`] all its lanes.
-    pub fn deal(me: ServerId, entries: &[ShardEntry], count: usize) -> Self {
-        Self::deal_leading_on(me, entries, count, count)
-    }
-
-    /// Deals the shards that `me` should lead round its first `leading` lanes. The others that it
-    /// stores go round the remaining lanes, or round all if none remains.
+    /// Deals the shards that `me` should lead round its lanes, and then the others that it stores.
     ///
     /// Both go in the order of their partners. So a partner's shards are spread, and those that two
     /// servers lead for each other tend to share one link. Many shards go in runs, which both partners
     /// cut alike, so that they need no more links than few.
-    pub fn deal_leading_on(
-        me: ServerId,
-        entries: &[ShardEntry],
-        leading: usize,
-        count: usize,
-    ) -> Self {
+    pub fn deal(me: ServerId, entries: &[ShardEntry], count: usize) -> Self {
         assert!((1..=MAX_LANES).contains(&count), "a server has 1 to {MAX_LANES} lanes");
-        assert!((1..=count).contains(&leading), "some of its lanes lead");
         if count == 1 {
             return Self::ONE;
         }
@@ -97,16 +85,9 @@ impl LaneTable {
         let (led, mirrored): (Vec<&ShardEntry>, _) =
             stored.into_iter().partition(|it| it.home[0] == me);
         let first_spare = if led.len() < count { led.len() } else { 0 };
-        let mirroring =
-            if leading < count { (leading, count - leading) } else { (first_spare, count) };
-        let mirroring = (
-            mirroring.0,
-            std::env::var("ONECOPY_MIRRORING").map_or(mirroring.1, |it| it.parse().unwrap()),
-        );
-        let roles = [(led, (0, leading)), (mirrored, mirroring)];
-        let dealt = roles.into_iter().flat_map(|(entries, (first, lanes))| {
-            let lane = move |run| LaneId(((first + run % lanes) % count) as u8);
-            let runs = runs_of(me, &entries, RUNS.next_multiple_of(lanes));
+        let dealt = [(led, 0), (mirrored, first_spare)].into_iter().flat_map(|(entries, first)| {
+            let lane = move |run| LaneId(((first + run) % count) as u8);
+            let runs = runs_of(me, &entries, RUNS.next_multiple_of(count));
             runs.into_iter().take(MAX_DEALT).map(move |(shard, run)| (shard, lane(run)))
         });
         let count = NonZeroU8::new(count as u8).expect("it is in range");

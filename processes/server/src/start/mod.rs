@@ -136,13 +136,12 @@ pub fn start(
         tracing::warn!("server {id} gets no shards until you run `onecopy add-server` for it");
     }
 
-    let leading = file.leading_lanes_of(file.server(id)?, count);
     let directories = Arc::clone(&map_ancestry.directories);
     let process = Arc::new(Process {
         me,
         ram_lists: RamLists::open(&map_ancestry.directories)?,
         health_files: HealthFiles::open(directories, &store, file.scrub_period, closed_files)?,
-        table: LaneTable::deal_leading_on(id, &map.shards, leading, count),
+        table: LaneTable::deal(id, &map.shards, count),
         poll: file.poll,
         own_run,
         map_ancestry,
