@@ -138,7 +138,7 @@ Two guesses were wrong:
 - **That the witness waits for the coordinators' links.** Gatherers cut their packets from 33,000 a second to 3,000, and the witness took 15 to 27 ms in place of 7 to 9. At this size direct notes are right.
 
 **The default stays at four lanes.** The gain is in the tunnel's queues, and the price is in the server: flat out one lane adds 0.3 ms to a hit, with half as many reads again to serve. At `--rate 200k` it still took 0.10 to 0.23 ms against 0.06 to 0.10.
-On a network with a round trip of 50 µs that would be most of the wait, and we had no such network to measure. The [manual](../docs/scale.md#networks-that-limit-packets) says when to set `threads = 1`.
+On a network with a round trip of 50 µs that would be most of the wait, and we had no such network to measure. That was [changed later](few-lanes-lead.md).
 
 ## What stands in the way
 

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, ensure};
-use onecopy_cluster::{Address, ClusterFile, CrowdedDomain, LANES_IN_CLUSTER};
+use onecopy_cluster::{Address, ClusterFile, CrowdedDomain};
+use onecopy_protocol::timing::MANY_LINKS;
 
 use crate::global::Global;
 use crate::host::{self, COORDINATOR_PORT, Host, SERVER_PORT};
@@ -69,10 +70,10 @@ pub fn run(options: Options, global: &Global) -> Result<()> {
     file.create_credentials()?;
     file.metrics_tokens.push(file.issue_metrics_token()?.1);
     file.save(path)?;
-    if options.disks > 1 && file.servers.len() > LANES_IN_CLUSTER {
+    if options.disks > 1 && file.servers.len() > MANY_LINKS {
         remark(format!(
             "Every node keeps a lease with each of the {} servers, and fewer of its requests share \
-             a packet. To stay within {LANES_IN_CLUSTER}, stripe some disks together.",
+             a packet. To stay within {MANY_LINKS}, stripe some disks together.",
             file.servers.len()
         ));
     }

@@ -49,6 +49,6 @@ pub use self::roll_call::{CoordinatorState, CoordinatorStatus};
 pub use self::roster::VoterSet;
 pub use self::server_entry::ServerEntry;
 pub use self::shards::servers_needed;
-pub use self::threads::{LANES_IN_CLUSTER, MAX_THREADS};
+pub use self::threads::MAX_THREADS;
 pub use self::units::{format_size, parse_size, parse_time};
 pub use self::validation::FileError;

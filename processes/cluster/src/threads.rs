@@ -6,8 +6,9 @@ use crate::{ClusterFile, ServerEntry};
 
 /// The most that `threads` may be.
 pub const MAX_THREADS: u32 = 64;
-/// Every node keeps a connection and a lease with every lane, so a cluster has about this many.
-pub const LANES_IN_CLUSTER: usize = 256;
+/// Only a node's requests for the same lane can share a packet. So a cluster has at most this many
+/// lanes, or one for each server. See journal/few-lanes-lead.md.
+const LANES_IN_CLUSTER: usize = 64;
 /// With less RAM, chance decides too much of what a lane's blocks need.
 const LEAST_LANE_RAM: u64 = 4 << 20;
 
@@ -58,13 +59,23 @@ mod tests {
     fn a_server_takes_its_share_of_its_host_and_fewer_in_a_large_cluster() {
         let apart = |servers| file(servers, |id| format!("store{id}"));
         for (servers, cores, lanes) in
-            [(2, 8, 8), (2, 3, 3), (36, 64, 4), (128, 64, 2), (750, 64, 1)]
+            [(2, 8, 8), (2, 3, 3), (8, 64, 8), (16, 64, 4), (32, 64, 2), (750, 64, 1)]
         {
             assert_eq!(threads(&apart(servers), cores), lanes, "{servers} with {cores} cores");
         }
         assert_eq!(threads(&file(4, |id| format!("store{}", id / 2)), 8), 4);
         assert_eq!(apart(2).threads_of(&apart(2).servers[0], 64, 2), 2);
         assert_eq!(threads(&ClusterFile { ram: 8 << 20, ..apart(2) }, 64), 2);
+    }
+
+    #[test]
+    fn a_node_needs_at_most_64_connections_or_one_for_each_server() {
+        for servers in 2..=130 {
+            let file = file(servers, |id| format!("store{id}"));
+            let lanes = file.servers.iter().map(|it| file.threads_of(it, 64, usize::MAX));
+            let connections: usize = lanes.sum();
+            assert!(connections <= servers.max(64), "{connections} to {servers} servers");
+        }
     }
 
     #[test]
