@@ -5,13 +5,14 @@ directory, and then `v@tuesday` is deleted. Both disks are lost, and the cluster
 bytes only under the id that is gone, so the clone takes the next keep that it finds.
 
 Must hold (CL2, CL4): the clone reads as before, or its reads fail. The control deletes no snapshot.
+With `tiers` the servers have two. With `store`, only the copy's `blocks` is put back, into the directory of today.
 """
 
 from blocks import *
 
 BLOCKS = 256
 signal.alarm(200)
-cluster = Cluster(2)
+cluster = Cluster(2, flash_cache="1MiB" if "tiers" in sys.argv else None)
 cluster.boot(size=f"{BLOCKS * BLOCK}B")
 fill("v", range(BLOCKS), 1)
 cluster.run("snapshot", "create", "v@monday")
@@ -29,9 +30,12 @@ if not IS_CONTROL:
 contents("clone") == {1: BLOCKS} or sys.exit("set-up failed: the clone is not whole")
 
 cluster.stop(*cluster.servers)
-for name in cluster.servers:
-    shutil.rmtree(DIR / name)
-(DIR / "copy").rename(DIR / "server-1")
+shutil.rmtree(DIR / "server-0")
+if "store" in sys.argv:
+    (DIR / "copy/blocks").rename(DIR / "server-1/blocks")
+else:
+    shutil.rmtree(DIR / "server-1")
+    (DIR / "copy").rename(DIR / "server-1")
 cluster.start("server-1")
 declare = ("declare-lost", 0, "--accept-data-loss", "--yes")
 wait_for(lambda: not prelude.oc(*declare).returncode, 30, 1) or sys.exit("set-up failed: " + prelude.oc(*declare).text)

@@ -127,6 +127,12 @@ pub fn start(
     check_domain(file, id, &map)?;
     let converted = converted::shards(&map_ancestry.directories.data, &store, &map, id)?;
     store.health().set_converted(converted);
+    // This comes first, as the new map replaces the only record of whose the dropped snapshots were.
+    if let Some(known) =
+        known_map::read(map_ancestry.directories.data.path())?.and_then(|it| it.volumes)
+    {
+        store.note_missed_folds(&known, &map.volumes);
+    }
     map_ancestry.begin(|| map_link.mark(), parts.iter().map(|it| it.poller.waker()).collect())?;
     map_ancestry.directories.raise_version(credential.version())?;
     let history = map_link.mark().history;

@@ -25,8 +25,9 @@ use std::sync::Arc;
 
 use onecopy_os::{durable, file_system, reserve};
 use onecopy_server_rules::disk::{DiskBlocks, DiskRepair, Queueing, RecordId, Service, Synced};
+use onecopy_server_rules::missed_keeps;
 use onecopy_wire::inspect::PAGE;
-use onecopy_wire::map::ClusterMap;
+use onecopy_wire::map::{ClusterMap, Volumes};
 use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use self::backing::Backing;
@@ -147,6 +148,22 @@ impl Tiers {
     pub fn is_ahead_of(&self, map: &ClusterMap) -> bool {
         self.last_volume() > Some(map.volumes.last_id)
             || map.shards.iter().any(|it| self.state(it.shard).is_ahead_of(it))
+    }
+
+    /// Stores the [`missed_keeps`] as missing. Call it before the first poll. Blocks.
+    pub fn note_missed_folds(&mut self, known: &Volumes, current: &Volumes) {
+        let mut count = 0;
+        for shard in Vec::from_iter(self.shards()) {
+            for (addr, version) in missed_keeps(self, shard, known, current) {
+                let record_id = self.stage_missing(shard, addr, version);
+                self.publish(record_id);
+                count += 1;
+            }
+        }
+        if count > 0 {
+            tracing::warn!("{count} blocks are missing, as this disk missed a snapshot's deletion");
+            self.flash.flush();
+        }
     }
 
     /// See [`Store::poll`].
