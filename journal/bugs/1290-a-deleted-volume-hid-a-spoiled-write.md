@@ -19,4 +19,4 @@ A deletion takes its volume's writes off the list, which looks the same. By the 
 
 **Tests.** loss/deleted_volume_hides_a_spoiled_write.py, and `a_spoiled_write_is_undone_though_a_deleted_volumes_writes_followed_it` with the guard `UndoPassesGaps`.
 
-**Left.** A server with data from 0.4.0 or earlier has the old rule until its first start after `upgrade finalize`.
+**Left.** A server with data from 0.4.0 or earlier had the old rule until its first start after `upgrade finalize`. That was [3102](3102-an-upgraded-disk-acknowledged-a-spoiled-write.md).

@@ -5,13 +5,19 @@ mod health;
 mod intact;
 mod repair;
 
+use std::collections::BTreeSet;
+
 pub use blocks::*;
 pub use health::*;
 pub use intact::{Buffer, Intact};
 use onecopy_protocol::guard::Guard;
+use onecopy_protocol::versions::LEAST_STEP;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::{ServerId, ShardId, Version};
 pub use repair::*;
+
+/// Release 0.3.0 left so many versions out behind a write that it acknowledged with no witness.
+pub(crate) const BARRIERS: u64 = 2;
 
 /// A whole store. No method blocks or fails; results come later, as events.
 pub trait Disk: DiskBlocks + DiskRepair + DiskHealth {}
@@ -36,6 +42,15 @@ impl dyn Disk + '_ {
         let in_doubt = self.uncommitted(shard).into_iter();
         let before_each = in_doubt.map(|it| Version(it.version.0.saturating_sub(1)));
         Some(before_each.fold(self.state(shard).complete_position()?, Version::min))
+    }
+
+    /// Whether two or more versions are missing behind a write of its last term that has yet to commit.
+    pub fn has_gap_in_doubt(&self, shard: ShardId) -> bool {
+        let writes = self.uncommitted(shard).into_iter().filter(|it| it.version > it.replaced);
+        let versions = BTreeSet::from_iter(writes.map(|it| it.version.0));
+        let expected = (0..=self.state(shard).position.0).rev();
+        let mut missing = versions.iter().rev().zip(expected).map(|(&it, due)| due.abs_diff(it));
+        missing.any(|it| (BARRIERS..LEAST_STEP).contains(&it))
     }
 
     /// The torn writes that may still be undone. One that has committed since, with another disk's

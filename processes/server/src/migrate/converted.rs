@@ -80,7 +80,7 @@ fn write(dir: &DataDir, bytes: &[u8]) -> io::Result<()> {
     })
 }
 
-fn remove(path: &Path) -> io::Result<()> {
+pub(super) fn remove(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {
         Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => removed.and_then(|()| durable::sync_parent(path)),

@@ -23,7 +23,6 @@ use onecopy_server_rules::disk::DiskRepair;
 use onecopy_store::{StoreOptions, TierOptions, Tiers};
 use onecopy_wire::lanes::LaneTable;
 use onecopy_wire::map::ClusterMap;
-use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{BLOCK_SIZE, Incarnation, Member, ServerId};
 use rustix::event::{PollFd, PollFlags, Timespec};
 
@@ -36,7 +35,7 @@ use crate::health_files::HealthFiles;
 use crate::mail::Mailbox;
 use crate::map_ancestry::MapAncestry;
 use crate::memory::{self, Need};
-use crate::migrate::converted;
+use crate::migrate::{barriers, converted};
 use crate::process::{Flags, Process};
 use crate::ram_lists::RamLists;
 use crate::running_copy::{self, Search};
@@ -50,8 +49,6 @@ const CHECKS_PER_WARNING: u64 = 100;
 const FIRST_WARNING: u64 = 10;
 /// How many reads the disk behind a flash cache serves at once.
 const DISK_QUEUE: usize = 32;
-/// The first version that only a finalize brings to a store of 0.3.0, after it has served again.
-const PAST_BARRIERS: ClusterVersion = ClusterVersion(6);
 
 /// A server that is ready to run, or `None` if it was stopped while it waited for the map.
 pub fn start(
@@ -98,8 +95,7 @@ pub fn start(
         store.set_needs_rereading(true);
     }
     map_ancestry.directories.hold_store(&store)?;
-    let is_old = map_ancestry.directories.version() < PAST_BARRIERS;
-    store.health().set_may_keep_barriers(is_old && store.last_volume().is_some());
+    store.health().set_may_keep_barriers(barriers::may_be_kept(&map_ancestry.directories, &store)?);
 
     let poller = Poller::new(Duration::ZERO)?;
     let own_run = OwnRun::new(Run::starting(me, own_address.into()));
@@ -230,6 +226,7 @@ pub fn tier_options(
     directories: &Directories,
 ) -> Result<TierOptions, ServerError> {
     converted::note_before_opening(&directories.data)?;
+    barriers::review_before_opening(directories)?;
     let label = |dir| labels::renew(dir, file.id, id);
     Ok(TierOptions {
         flash: StoreOptions {

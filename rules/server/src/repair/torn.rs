@@ -15,7 +15,7 @@ use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{Record, ReportedRole};
 use onecopy_wire::{BlockAddr, Version};
 
-use crate::disk::{Given, RecordId, Torn};
+use crate::disk::{BARRIERS, Given, RecordId, Torn};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::repair::search::Wanted;
@@ -162,7 +162,7 @@ fn unwitnessed(cx: &Cx<'_>, entry: &ShardEntry) -> Vec<Torn> {
     let expected = (0..=cx.disk.state(entry.shard).position.0).rev().map(Version);
     let last = kept.into_iter().rev().zip(expected);
     let stops_at_barriers = cx.disk.may_keep_barriers() || !Guard::UndoPassesGaps.holds();
-    let gap = if stops_at_barriers { 2 } else { LEAST_STEP };
+    let gap = if stops_at_barriers { BARRIERS } else { LEAST_STEP };
     let is_near = |version: Version, expected: Version| {
         expected.0.checked_sub(version.0).is_some_and(|missing| missing < gap)
     };
