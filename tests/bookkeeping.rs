@@ -174,19 +174,34 @@ fn mirrors_that_lost_different_pages_lose_no_block() {
         scope.spawn(|| fill(&volume, rewritten.clone(), 2, Placement::Uncached));
         assert_holds(&volume, left.clone(), 1);
     });
-    // A slow second round may have reused the slots that the lost page's blocks go back to, which
-    // is bug 4120. A disk that has failed no read must need no operator.
-    let log = fs::read_to_string(cluster.log_path(server(0))).unwrap();
-    if log.contains("a stored block fails its checksum") {
-        eventually("it is cleared", || {
-            cluster.onecopy("clear-suspect 0").output();
-            status(&cluster)["settled"] == true
-        });
-    }
     assert_each_serves_alone(&mut cluster, || {
         assert_holds(&volume, rewritten.clone(), 2);
         assert_holds(&volume, left.clone(), 1);
     });
+}
+
+#[test]
+fn a_disk_whose_lost_pages_leave_blocks_in_reused_slots_is_not_suspect() {
+    let (mut cluster, volume) = filled_pair(None, Duration::ZERO);
+    cluster.allow_error(SALVAGED);
+    // The second half takes the slots that the first has left.
+    fill(&volume, 0..BLOCKS.end / 2, 1, Placement::Uncached);
+    common::let_disks_note_their_commits();
+    let first = cluster.data_dir(server(0)).to_owned();
+    let pages = (0..).take_while(|&at| !offsets_of(&first, Target::Page(at)).unwrap().is_empty());
+    let end = pages.count();
+    fill(&volume, BLOCKS.end / 2..BLOCKS.end, 1, Placement::Uncached);
+    restart_both(&mut cluster, |dir| {
+        // All of the first half's last pages, as some have no write.
+        let pages = (end - 12..end).filter(|_| dir == first);
+        pages.rev().for_each(|at| drop(damage(dir, Target::Page(at), 2)));
+    });
+    let log = || fs::read_to_string(cluster.log_path(server(0))).unwrap();
+    eventually("it is suspect or whole", || {
+        log().contains("the disk is suspect") || cluster.onecopy("status").json()["settled"] == true
+    });
+    assert!(!log().contains("the disk is suspect"), "a sound disk is suspect");
+    assert_each_serves_alone(&mut cluster, || assert_holds(&volume, BLOCKS, 1));
 }
 
 /// Why the first process of a role exits when it is started on `dir`.

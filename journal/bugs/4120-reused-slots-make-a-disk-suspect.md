@@ -1,11 +1,15 @@
-# 4120: reused slots make a sound disk suspect
+# 4120: reused slots made a sound disk suspect
 
-**Found by** `mirrors_that_lost_different_pages_lose_no_block`, which failed once on a starved host. It is open, and no fix has been tried.
+**Found by** `mirrors_that_lost_different_pages_lose_no_block`, which failed once on a starved host.
 
-**How it shows.** Both copies of a page of the journal are lost. Its blocks go back to their earlier slots, which later writes may have taken. Those reads fail their checksums, which counts against the disk.
-It turns suspect, and the cluster does not settle until `clear-suspect`. No read gave wrong bytes.
+**How it showed.** Both copies of a page of the journal were lost. The disk turned suspect, and the cluster did not settle until `clear-suspect`. No read gave wrong bytes.
 
-**Test.** There is none yet. A staging that reuses the slots on purpose showed it in 47 runs of 50, as the mirror's blocks may come first. With the mirror away it failed in other ways.
-Neither can be an expected failure of `cargo test`, so it needs a script.
+**Cause.** That page's blocks go back to their earlier slots, which later writes may have taken. Those reads fail their checksums, and each counted against the disk.
 
-The test that met it now clears server 0, but only if that has failed a checksum, so it is weaker in that one respect. An independent reading had rejected a form that always cleared both servers. It did not see this one.
+**Fix.** Until the disk has been read in full, each page that its start lost accounts for as many wrong blocks as a page can name. They are marked and repaired as before. Errors of the device all count, and so does any further wrong block.
+
+Checking the slots in the salvage lost on paper. Nothing says which blocks the page named, and the new tenant's entry may be in that page too, so a start would read the whole disk.
+
+**Cost.** Real rot of up to some 500 blocks for each lost page does not make the disk suspect during that pass. A restart in the middle of it forgets the allowance.
+
+**Test.** `a_disk_whose_lost_pages_leave_blocks_in_reused_slots_is_not_suspect`. Its staging showed the bug in 47 runs of 50, as the mirror's blocks may come first. The test that met it is as strict again as it was, and clears no disk.

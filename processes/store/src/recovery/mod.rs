@@ -43,6 +43,7 @@ pub struct Recovered {
     left_out: LeftOut,
     /// Entries that were durable may be missing from it.
     has_lost: bool,
+    lost_pages: u64,
     damaged_heads: u64,
     has_bad_page: bool,
     /// Those that it goes without, as both copies gave wrong bytes.
@@ -60,6 +61,8 @@ pub struct Opened {
     pub mended: u64,
     /// In its heads or its journal.
     pub has_found_damage: bool,
+    /// How many pages of the journal it goes without.
+    pub lost_pages: u64,
 }
 
 /// Fails if [`open`] would refuse to convert an earlier release's store. Only reads.
@@ -106,8 +109,16 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
              still knows, and serves no shard until that has been compared with its mirror"
         );
     }
-    let Recovered { mut head, next_commit, pages, mut catalog, left_out, damaged_heads, .. } =
-        found;
+    let Recovered {
+        mut head,
+        next_commit,
+        pages,
+        mut catalog,
+        left_out,
+        damaged_heads,
+        lost_pages,
+        ..
+    } = found;
     left_out.entries().for_each(|entry| catalog.replay(entry, &[]));
     head.label = label;
     back_next_writes(device, &head)?;
@@ -115,7 +126,15 @@ pub fn open(device: &dyn Device, options: StoreOptions) -> Result<Opened, Unusab
     let journal = Journal::new(Chain::new(head, pages), heads, device.is_memory());
     let mut space = Space::of(device, used)?;
     space.secure_journal(device)?;
-    Ok(Opened { catalog, left_out, journal, space, mended: damaged_heads, has_found_damage })
+    Ok(Opened {
+        catalog,
+        left_out,
+        journal,
+        space,
+        mended: damaged_heads,
+        has_found_damage,
+        lost_pages,
+    })
 }
 
 /// The heads and the journal's next page are written where they are, so those need space of their own.
@@ -143,6 +162,7 @@ impl Recovered {
             catalog,
             left_out: LeftOut::default(),
             has_lost: false,
+            lost_pages: 0,
             damaged_heads: 0,
             has_bad_page: false,
             wrong_pages: Vec::new(),
@@ -170,6 +190,7 @@ impl Recovered {
             pages: pages.found,
             catalog,
             has_lost: pages.lost > 0 || !is_sure,
+            lost_pages: pages.lost,
             damaged_heads: if heads.may_be_unsettled() { 0 } else { heads.damaged },
         })
     }

@@ -46,6 +46,7 @@ impl Store {
             needs_rereading,
             has_unstored_flaw: false,
             has_found_damage: false,
+            lost_pages: 0,
             staged: RecordId(0),
             flushed: RecordId(0),
             durable: RecordId(0),

@@ -102,6 +102,8 @@ pub struct Store {
     pub(crate) has_unstored_flaw: bool,
     /// Its start has, in the bookkeeping.
     pub(crate) has_found_damage: bool,
+    /// How many pages of the journal its start went without.
+    pub(crate) lost_pages: u64,
     staged: RecordId,
     flushed: RecordId,
     durable: RecordId,
@@ -213,7 +215,7 @@ impl Store {
         path: PathBuf,
         options: StoreOptions,
     ) -> Result<Self, Unusable> {
-        let Opened { mut catalog, left_out, journal, space, mended, has_found_damage } =
+        let Opened { mut catalog, left_out, journal, space, mended, has_found_damage, lost_pages } =
             recovery::open(&*device, options)?;
         let scrub = Scrub::new(options.scrub_period, mended);
         let state =
@@ -222,7 +224,7 @@ impl Store {
         let workers = Arc::new(Workers::start(&shared)?);
         let slow_tier = Arc::new(SlowTier::new(options.read_latency, options.queue_depth));
         let mut store = Self::new_lane((shared, workers), slow_tier, catalog)?;
-        store.has_found_damage = has_found_damage;
+        (store.has_found_damage, store.lost_pages) = (has_found_damage, lost_pages);
         let mut findings = store.catalog.repeat_torn();
         findings.extend(left_out.entries());
         findings.iter().for_each(|entry| _ = store.add_entry(entry));

@@ -322,6 +322,10 @@ impl DiskHealth for Tiers {
         self.health.note_failed_read()
     }
 
+    fn blame_salvage(&mut self) -> bool {
+        self.needs_rereading() && self.health.take_stale_slot()
+    }
+
     fn take_own_failures(&mut self) -> OwnFailures {
         OwnFailures {
             blocks: self.backing.as_mut().map_or(0, |it| std::mem::take(&mut it.failed_reads)),

@@ -2,18 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Mutex, MutexGuard, OnceLock};
 use std::thread::Thread;
 
 use onecopy_server_rules::disk::{RereadPlace, SUSPECT_AFTER, ScrubPlace};
 use onecopy_wire::{ServerId, ShardId};
 
+use crate::format::PAGE_BYTES;
+
+/// More blocks than a page of the journal moves, as each entry has a place and a write's id.
+const MOVED_BY_A_PAGE: u64 = PAGE_BYTES as u64 / 16;
+
 /// The health of both tiers together.
 #[derive(Default)]
 pub struct Health {
     /// It stops at [`SUSPECT_AFTER`].
     failed_reads: AtomicU32,
+    /// How many more blocks this start's salvage may have left in slots that were reused.
+    stale_slots: AtomicU64,
     scrub_places: Mutex<BTreeMap<ShardId, ScrubPlace>>,
     reread_places: Mutex<BTreeMap<ShardId, RereadPlace>>,
     current_pass: AtomicU32,
@@ -47,6 +54,15 @@ impl Health {
     /// Says whether this one makes the disk suspect.
     pub(super) fn note_failed_read(&self) -> bool {
         self.change_count(|it| (it < SUSPECT_AFTER).then(|| it + 1)) == Some(SUSPECT_AFTER - 1)
+    }
+
+    pub(super) fn allow_for_lost_pages(&self, pages: u64) {
+        self.stale_slots.store(pages * MOVED_BY_A_PAGE, SeqCst);
+    }
+
+    /// Says whether the lost pages can account for one more wrong block.
+    pub(super) fn take_stale_slot(&self) -> bool {
+        self.stale_slots.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1)).is_ok()
     }
 
     /// Says whether the disk was suspect.

@@ -86,6 +86,7 @@ impl Tiers {
             flash.is_salvaged() && path.join(FILE_NAME).try_exists().unwrap_or(true);
         if options.flash_blocks.is_none() && !pairing::has_disk(&flash) && !may_have_forgotten {
             let health = note_salvage(dir, flash.is_salvaged())?;
+            health.allow_for_lost_pages(flash.lost_pages);
             flash.clear_salvaged();
             return Ok(Self { health, ..Self::of(flash) });
         }
@@ -93,6 +94,7 @@ impl Tiers {
             .map_err(|cause| StoreError::Open { path: path.clone(), cause })?;
         let disk = Store::open(&path, options.disk)?;
         let health = note_salvage(dir, pairing::has_lost(&flash, &disk))?;
+        health.allow_for_lost_pages(flash.lost_pages + disk.lost_pages);
         let tiers = Self::pair(flash, disk, options).ok_or(StoreError::DiskBehindFlash { path })?;
         Ok(Self { health, ..tiers })
     }

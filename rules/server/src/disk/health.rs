@@ -76,6 +76,11 @@ pub trait DiskHealth {
     /// is of all lanes, and is durable soon.
     fn note_failed_read(&mut self) -> bool;
 
+    /// Says whether a block's wrong bytes are put down to this start's salvage, and not to the device.
+    /// A lost page leaves its blocks in their earlier slots, which may have been reused. That accounts
+    /// for as many as the lost pages named, until the disk has been read in full.
+    fn blame_salvage(&mut self) -> bool;
+
     /// Those since the last call. Each is given to one lane, which is to count it.
     fn take_own_failures(&mut self) -> OwnFailures;
 

@@ -134,7 +134,9 @@ impl Shard {
         };
         // A write clears the flaw by which a failure would be known as an old one.
         let is_replaced = || cx.disk.version(shard, addr) != load.version;
-        if !has_failed || cause.is_none() && !is_torn() && !is_replaced() {
+        let is_news = has_failed && cause.is_none() && !is_torn() && !is_replaced();
+        let is_wrong = matches!(loaded, Loaded::Damaged);
+        if !has_failed || is_news && !(is_wrong && cx.disk.blame_salvage()) {
             cx.count_read(ReadKind::Stored, has_failed);
         }
         let noted = match (has_failed, cause) {

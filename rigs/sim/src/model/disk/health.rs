@@ -19,6 +19,10 @@ impl DiskHealth for SimDisk {
         self.durable.failed_reads == SUSPECT_AFTER
     }
 
+    fn blame_salvage(&mut self) -> bool {
+        false
+    }
+
     fn take_own_failures(&mut self) -> OwnFailures {
         OwnFailures { blocks: 0, bookkeeping: std::mem::take(&mut self.read_meter.failed_checks) }
     }
