@@ -12,4 +12,7 @@
 
 **Cost.** At first a salvage needed that server back, or declared lost. Since [4065](4065-a-salvage-saved-nothing.md) it goes on, and says that the server may have the block.
 
+Its summary and its JSON still called that block lost. The summary now lists it apart, and the JSON has it in `awaited_blocks` too. It stays in `lost_blocks`, as a script of 0.6.0 would otherwise take the image's block for good.
+The image keeps its one mark. It does lack the block, and a volume that is imported from it has no server to wait for.
+
 **Test.** `proofs::a_salvage_calls_a_block_lost_only_once_its_absent_holder_is_declared_lost`.

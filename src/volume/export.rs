@@ -81,15 +81,8 @@ struct Export<'a> {
     temporary: Result<Temporary>,
     data_blocks: u64,
     ending: Ending,
-    flaws: Flaws,
-}
-
-/// What is wrong with an image, beside the blocks that are lost for good.
-#[derive(Default)]
-struct Flaws {
-    /// Those that it marks as lost, though a server that is away may have them.
+    /// Those that the image lacks, though a server that is away may have them.
     awaited_blocks: Vec<u64>,
-    is_doubtful: bool,
 }
 
 /// The volume, or a snapshot in the form of one.
@@ -122,11 +115,10 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     // Anything else may be standard output under another name.
     let may_print = matches!(out, Destination::NewFile(_));
     let exported = Export::new(options, (file, volume), earlier).and_then(|it| it.run(file, out));
-    let (copied, Flaws { awaited_blocks, is_doubtful }) =
-        exported.with_context(|| match may_print {
-            true => format!("{:?} was not made", options.image),
-            false => "the image is incomplete".into(),
-        })?;
+    let (copied, is_doubtful) = exported.with_context(|| match may_print {
+        true => format!("{:?} was not made", options.image),
+        false => "the image is incomplete".into(),
+    })?;
     match may_print {
         true => copied.print("exported", global)?,
         false if !options.raw => remark(copied.text("exported")),
@@ -136,9 +128,8 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
             copied.bytes()
         )),
     }
-    if let Some(awaited) = name_some("block", &awaited_blocks) {
-        let is_lost = |it: &u64| awaited_blocks.binary_search(it).is_err();
-        let lost = Vec::from_iter(copied.lost_blocks.iter().copied().filter(is_lost));
+    if let Some(awaited) = name_some("block", &copied.awaited_blocks) {
+        let lost = copied.lost_for_good();
         let also = name_some("block", &lost).map(|it| format!("has lost {it}, and "));
         bail!(
             "the image is not whole: it {}lacks {awaited}, which a server that is away may still \
@@ -181,11 +172,12 @@ impl<'a> Export<'a> {
             volume = volume.client().volume(&temporary.name())?;
         }
         let volume = if options.salvage { volume.salvaging() } else { volume };
-        let (ending, flaws) = Default::default();
-        Ok(Self { options, volume, earlier, temporary, data_blocks: 0, ending, flaws })
+        let (ending, awaited_blocks) = Default::default();
+        Ok(Self { options, volume, earlier, temporary, data_blocks: 0, ending, awaited_blocks })
     }
 
-    fn run(mut self, file: &ClusterFile, out: Destination) -> Result<(Copied, Flaws)> {
+    /// Also says whether the snapshot is doubtful.
+    fn run(mut self, file: &ClusterFile, out: Destination) -> Result<(Copied, bool)> {
         let (id, mut lister) = (self.volume.id(), Lister::new(file, PRIMARY_TIMEOUT)?);
         let control = Control::new(file).with_timeout(PRIMARY_TIMEOUT);
         let losses = control.map()?.digest_of_losses();
@@ -226,10 +218,9 @@ impl<'a> Export<'a> {
         );
         image.finish(record.blocks, &self.ending).context(CANNOT_WRITE)?;
         let lost_blocks = self.ending.lost_blocks.iter().collect();
-        Ok((
-            Copied::of(record, header, self.data_blocks, lost_blocks),
-            Flaws { is_doubtful, ..self.flaws },
-        ))
+        let mut copied = Copied::of(record, header, self.data_blocks, lost_blocks);
+        copied.awaited_blocks = self.awaited_blocks;
+        Ok((copied, is_doubtful))
     }
 
     fn subject(&self, control: &Control) -> Result<Subject> {
@@ -312,7 +303,7 @@ impl<'a> Export<'a> {
         {
             let away = Error::Failed { block, cause: Failure::HolderAway };
             ensure!(self.options.salvage, "{away}; or save the rest with --salvage");
-            self.flaws.awaited_blocks.push(block);
+            self.awaited_blocks.push(block);
         }
         ensure!(
             self.options.salvage,

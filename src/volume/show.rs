@@ -58,8 +58,11 @@ pub struct Copied {
     /// `None` for a raw image.
     backup: Option<Header>,
     data_blocks: u64,
-    /// What an export has put zeros in place of.
+    /// Those that the image lacks.
     pub lost_blocks: Vec<u64>,
+    /// Those of them that an export could not read while a server that may have them was away.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub awaited_blocks: Vec<u64>,
 }
 
 /// `done` says what has become of it, such as "created".
@@ -210,12 +213,24 @@ impl Copied {
         data_blocks: u64,
         lost_blocks: Vec<u64>,
     ) -> Self {
-        Self { volume: Row::of(&volume), backup, data_blocks, lost_blocks }
+        Self {
+            volume: Row::of(&volume),
+            backup,
+            data_blocks,
+            lost_blocks,
+            awaited_blocks: Vec::new(),
+        }
     }
 
     /// A raw image's exact length.
     pub fn bytes(&self) -> u64 {
         self.volume.size
+    }
+
+    /// Those that no server is known to have.
+    pub fn lost_for_good(&self) -> Vec<u64> {
+        let is_lost = |it: &u64| self.awaited_blocks.binary_search(it).is_err();
+        self.lost_blocks.iter().copied().filter(is_lost).collect()
     }
 
     pub fn text(&self, done: &str) -> String {
@@ -224,10 +239,12 @@ impl Copied {
             .backup
             .as_ref()
             .map_or("raw, so nothing in it shows a cut or damage".into(), origin);
-        format!(
-            "{done} {name}: {}\nthe image is {form}",
-            contents(blocks, self.data_blocks, &self.lost_blocks)
-        )
+        let mut contents = contents(blocks, self.data_blocks, &self.lost_for_good());
+        if !self.awaited_blocks.is_empty() {
+            contents +=
+                &format!("\nblocks of a server that is away: {}", runs(&self.awaited_blocks));
+        }
+        format!("{done} {name}: {contents}\nthe image is {form}")
     }
 
     pub fn print(&self, done: &str, global: &Global) -> Result<()> {

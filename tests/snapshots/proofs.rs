@@ -30,7 +30,11 @@ fn a_salvage_calls_a_block_lost_only_once_its_absent_holder_is_declared_lost() {
         let plain = cluster.onecopy(&format!("volume export {what}")).arg(&image);
         plain.fails("one that is away may have it");
         assert!(!image.exists());
-        salvage(what).fails("it lacks block 5, which a server that is away may still have");
+        let said = salvage(what)
+            .arg("--json")
+            .fails("it lacks block 5, which a server that is away may still have");
+        let said: serde_json::Value = serde_json::from_str(&said).unwrap();
+        assert_eq!(said["awaited_blocks"], serde_json::json!([5]));
         fs::remove_file(&image).unwrap();
     }
     eventually("it is declared lost", || {
@@ -38,7 +42,7 @@ fn a_salvage_calls_a_block_lost_only_once_its_absent_holder_is_declared_lost() {
     });
     eventually("the block counts as lost", || fails_as(Failure::Corrupt));
     for what in ["db@a", "db --fuzzy"] {
-        salvage(what).fails("lost block 5");
+        assert!(!salvage(what).arg("--json").fails("lost block 5").contains("awaited_blocks"));
         fs::remove_file(&image).unwrap();
     }
     cluster.restart(server(1)).unwrap();
