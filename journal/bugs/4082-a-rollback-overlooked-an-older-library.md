@@ -13,3 +13,6 @@ Going by the first revision that a node has shown lost. A restarted server takes
 **Cost.** A look at the link's version for each request, and two look-ups more for an older node's. A lane keeps a few words for each older node that has died, until it restarts. Nothing was timed.
 
 **Left.** That memory is neither stored nor mirrored. If the primary too has restarted or changed while the library was away, it goes on. The same script shows that with `servers`. Refusing older libraries every volume that was ever rolled back would close it, but would shut out those that work today.
+
+No refusal in the command can close it. Once every process has restarted, nothing in the cluster knows of the paused library, so that cluster looks like one that never had any. The command would have to refuse every rollback.
+Refusing only for a while after a restart fails too, as a pause has no bound. What can close it is a stored record of the older libraries that have used a volume, which is new state in the map. That was not tried.
