@@ -27,5 +27,5 @@ Each primary signs the end of its own walk, and the tool carries that to the lea
 
 ## What is left
 
-- After an accepted loss, a clone can still read a later snapshot's keep if its own was lost (3603). A keep does not record the version of its bytes, so a reader cannot tell. Refusing all keeps of later snapshots would fail the sound clone of [4044](bugs/4044-a-fold-without-a-mirror-cost-a-clone.md).
-- If both disks fail one read and neither counts as failing, an overwrite keeps the block as lost (3602). A bad sector looks the same, and there the overwrite is the cure. Ending this needs a keep that moves the slot instead of copying its bytes, which is a new record on disk.
+- A keep does not record the version of its bytes, so a reader cannot tell that an earlier one is gone. A start now marks what a missed fold would have handed over. If it no longer knows of that snapshot, a clone can still read a later keep after an accepted loss ([3603](bugs/3603-a-clone-shows-later-blocks-after-a-loss.md)).
+- An overwrite now waits while both disks give errors for the block ([3602](bugs/3602-a-passing-read-fault-costs-a-snapshot-a-block.md)). If only one has the bytes, its error looks like a bad sector, and there the overwrite is the cure. Ending this needs a keep that moves the slot instead of copying its bytes, which is a new record on disk.

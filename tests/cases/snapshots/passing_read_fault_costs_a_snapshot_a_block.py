@@ -33,4 +33,6 @@ for disk in cluster.disks.values():
 
 is_whole = wait_for(lambda: contents("v@good") == {1: BLOCKS}, 15, 1)
 show("lost-blocks")
+fill("v", [FAULTY], 3)
+is_whole = is_whole and contents("v@good") == {1: BLOCKS}
 verdict(is_whole, f"with sound disks the snapshot reads {contents('v@good')}")

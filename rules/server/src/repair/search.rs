@@ -48,6 +48,9 @@ pub(crate) type Wanted = (BlockAddr, Version);
 pub(crate) enum LoadFailure {
     /// Every holder has refused it, or was declared lost.
     Lost,
+    /// The same, but this disk and another gave errors for it. One fault that passes is likelier
+    /// than two bad sectors.
+    Unreadable,
     /// Nobody who is in reach or in sync can read it, but a holder that is away may.
     HolderAway,
     /// Somebody has yet to say.
@@ -68,6 +71,9 @@ struct Search {
     offers: Offers,
     /// This disk gave bytes that fail their CRC, so it has none worth keeping.
     is_rotten: bool,
+    /// This disk's last read of it gave an error, and so has one of another's.
+    fails_here: bool,
+    fails_elsewhere: bool,
     rounds: u8,
     /// Those who have yet to answer in this round.
     asked: SmallVec<[ServerId; 4]>,
@@ -213,7 +219,7 @@ impl Repairs {
                 None
             }
             Supply::Unconfirmed(_, content) => Some(Some(content)),
-            Supply::Disputed | Supply::Nothing | Supply::Missed => None,
+            Supply::Disputed | Supply::Nothing | Supply::Missed | Supply::Unreadable => None,
         };
         if let Some(content) = bytes.filter(|it| it.is_none_or(|content| content.is_intact())) {
             // Readers get these bytes before the repair is stored, so `recover` must stop now.
@@ -238,6 +244,7 @@ impl Repairs {
         if supply == Supply::Missed {
             search.offers.note_missed_by(sender);
         }
+        search.fails_elsewhere |= supply == Supply::Unreadable && sender != cx.host.me.server;
         // Bytes that were damaged on their way are no refusal.
         if bytes.is_none() && !search.refused.contains(&sender) {
             search.refused.push(sender);
@@ -257,6 +264,7 @@ impl Repairs {
     ) -> Option<Ended<'a>> {
         let search = self.searches.get_mut(&wanted).filter(|it| it.deadline.is_none())?;
         search.is_rotten = matches!(loaded, Loaded::Damaged);
+        search.fails_here = matches!(loaded, Loaded::Unreadable);
         let condition = cx.disk.condition(entry.shard, wanted.0);
         let is_contradicted =
             |own: Content<'_>| condition.is_unconfirmed && search.offers.contradict(own.checksum);
@@ -310,7 +318,9 @@ impl Repairs {
                 own.is_some_and(|own| own != theirs.checksum && theirs.is_intact())
             }
             Supply::Disputed => true,
-            Supply::Confirmed(None) | Supply::Nothing | Supply::Missed => false,
+            Supply::Confirmed(None) | Supply::Nothing | Supply::Missed | Supply::Unreadable => {
+                false
+            }
         };
         let condition = cx.disk.condition(entry.shard, wanted.0);
         differs && condition.is_unconfirmed && !condition.is_disputed()
@@ -397,6 +407,8 @@ impl Search {
         let may_be_seconded = has_copy && !is_lost;
         if may_answer || may_be_seconded {
             LoadFailure::NoAnswer
+        } else if is_proved && self.fails_here && self.fails_elsewhere {
+            LoadFailure::Unreadable
         } else if is_proved {
             LoadFailure::Lost
         } else {

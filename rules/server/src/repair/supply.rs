@@ -3,13 +3,15 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::{PeerMessage, Supply};
-use onecopy_wire::version::Since;
+use onecopy_wire::version::{ClusterVersion, Since};
 use onecopy_wire::{ServerId, ShardId, Version};
 
 use crate::disk::{Cause, Condition, Loaded};
 use crate::lane::host::Cx;
 use crate::lane::purpose::{Load, Purpose};
 use crate::repair::search::Wanted;
+
+const TELLS_OF_ERRORS: ClusterVersion = ClusterVersion(8);
 
 impl Cx<'_> {
     pub fn on_want(&mut self, entry: &ShardEntry, to: ServerId, (addr, version): Wanted) {
@@ -49,6 +51,9 @@ impl Cx<'_> {
                 Supply::Unconfirmed(Since(self.disk.partner_in_format_1(shard)), content)
             }
             Some(content) => Supply::Confirmed(content),
+            None if matches!(it, Loaded::Unreadable) && self.host.version >= TELLS_OF_ERRORS => {
+                Supply::Unreadable
+            }
             None => Supply::Nothing,
         }
     }

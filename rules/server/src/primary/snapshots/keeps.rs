@@ -89,7 +89,7 @@ impl Primary {
         }
     }
 
-    /// The write would destroy the last copy that a disk which is away, or fails all reads, has.
+    /// The write would destroy the last copy that a disk which is away, or fails its reads, has.
     fn is_past_hope(&self, cx: &Cx<'_>, addr: BlockAddr, why: LoadFailure) -> bool {
         let partner = cx.host.partners.of(self.shard, self.log.partner());
         let may_heal = !cx.conduct().keeps_lead || partner.fails_reads && self.log.has_mirror(cx);

@@ -82,7 +82,9 @@ pub(super) fn answer(
         _ if cx.net.is_behind(caller.sender.conn) => return cx.turn_away(caller, Reply::Busy),
         Ok(Stored::Bytes(content)) => block(cut, content),
         Ok(Stored::Zeros) => block(Version::ZERO, *ZEROS),
-        Ok(Stored::Lost) | Err(LoadFailure::Lost) => Reply::Failed(Failure::Corrupt),
+        Ok(Stored::Lost) | Err(LoadFailure::Lost | LoadFailure::Unreadable) => {
+            Reply::Failed(Failure::Corrupt)
+        }
         Err(LoadFailure::HolderAway) => Reply::Failed(Failure::HolderAway),
         Err(LoadFailure::NoAnswer) => return cx.turn_away(caller, Reply::Busy),
     };
