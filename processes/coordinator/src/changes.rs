@@ -93,6 +93,7 @@ impl Changes {
             | MapEdit::Awaited(..)
             | MapEdit::Stranded(..)
             | MapEdit::Cuts(..)
+            | MapEdit::Counter(..)
             | MapEdit::Receipt(..)
             | MapEdit::ExpiredReceipts(_) => {}
         }

@@ -153,6 +153,10 @@ fn of_action(action: &Action) -> (Need<'_>, Deed) {
         Action::Finalize(version) => {
             (OPERATE, Deed::new("finalize").with(format_args!("version {version}")))
         }
+        Action::RaiseCounter(volume, to) => {
+            let detail = format!("{} to {}", to.id, to.value);
+            (Writer(&volume.name), Deed::new("raise-counter").on(&volume.name).with(detail))
+        }
         Action::Revoke(serial) => (ADMINISTER, Deed::new("revoke").with(serial)),
     }
 }

@@ -13,7 +13,7 @@ use onecopy_wire::{Member, NodeId, Serial, ServerId, ShardId, Version, VolumeId}
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cuts, Doubt, MapState, Order, Outcome, RECEIPTS, Refusal, Stranded, moves, raise_floor,
+    Counter, Cuts, Doubt, MapState, Order, Outcome, RECEIPTS, Refusal, Stranded, moves, raise_floor,
 };
 use crate::space::Survey;
 
@@ -81,6 +81,8 @@ pub enum MapEdit {
     Cloned(VolumeId, Option<Cloned>),
     /// Keeps or forgets what a replica's rounds go on from. Since version 8.
     Cuts(VolumeId, Option<Box<Cuts>>),
+    /// Keeps or forgets how far a volume's engine has taken a counter. Since version 8.
+    Counter(VolumeId, Option<Counter>),
 }
 
 impl MapState {
@@ -145,11 +147,13 @@ impl MapState {
     }
 
     fn bookkeeping_edits(&self, after: &Self) -> Vec<MapEdit> {
-        let Self { map, lost, receipts, detachers, awaited, stranded, cuts, reports: _ } = after;
+        let Self { map, lost, receipts, detachers, awaited, stranded, cuts, counters, reports: _ } =
+            after;
         let detachers = changed_or_gone(&self.detachers.0, &detachers.0);
         let awaited = changed_or_gone(&self.awaited.0, &awaited.0);
         let stranded = changed_or_gone(&self.stranded.0, &stranded.0);
         let cuts = changed_or_gone(&self.cuts.0, &cuts.0);
+        let counters = changed_or_gone(&self.counters.0, &counters.0);
         let [old, new] = [&self.map, map].map(|it| snapshots_by_id(&it.volumes));
         let snapshots = changed_or_gone(&old, &new);
         let rewrites = changed_or_gone(&self.map.volumes.rewrites.0, &map.volumes.rewrites.0);
@@ -172,6 +176,7 @@ impl MapState {
             .chain(rewrites.map(|(id, it)| MapEdit::Rewrite(id, it.map(Box::new))))
             .chain(clones.map(|(id, it)| MapEdit::Cloned(id, it)))
             .chain(cuts.map(|(id, it)| MapEdit::Cuts(id, it.map(Box::new))))
+            .chain(counters.map(|(id, it)| MapEdit::Counter(id, it)))
             .collect()
     }
 
@@ -225,6 +230,8 @@ impl MapState {
             MapEdit::Cloned(id, None) => _ = map.volumes.clones.0.remove(&id),
             MapEdit::Cuts(id, Some(it)) => _ = self.cuts.0.insert(id, *it),
             MapEdit::Cuts(id, None) => _ = self.cuts.0.remove(&id),
+            MapEdit::Counter(id, Some(it)) => _ = self.counters.0.insert(id, it),
+            MapEdit::Counter(id, None) => _ = self.counters.0.remove(&id),
             MapEdit::Receipt(id, outcome) => self.receipts.push_back((id, *outcome)),
             MapEdit::ExpiredReceipts(count) => drop(self.receipts.drain(..count)),
         }

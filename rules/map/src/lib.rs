@@ -6,6 +6,7 @@
 pub mod ancestry;
 mod awaited;
 mod clones;
+mod counters;
 mod edits;
 pub mod health;
 pub mod last_known;
@@ -41,6 +42,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::awaited::Doubt;
 pub use self::clones::MAX_ANCESTORS;
+pub use self::counters::Counter;
 pub use self::edits::MapEdit;
 pub use self::loss::{LossReport, NOBODY};
 use self::members::{admits, raise_floor, set_members};
@@ -76,6 +78,8 @@ pub struct MapState {
     stranded: Since<7, BTreeMap<VolumeId, Stranded>>,
     /// For each volume that has a pairing.
     cuts: Since<8, BTreeMap<VolumeId, Cuts>>,
+    /// By the volume, perhaps deleted since, whose engine has raised it.
+    counters: Since<8, BTreeMap<VolumeId, Counter>>,
     /// What moves are planned by. Only a draft has it, so it is in no log.
     #[serde(skip)]
     reports: Option<Arc<Reports>>,
@@ -217,6 +221,8 @@ impl MapState {
             Action::Servers { .. } | Action::Relocate(_) => self.map.servers.revision,
             Action::Finalize(_) => self.map.version.0.into(),
             Action::Revoke(_) => self.map.revoked.len() as u64,
+            // If it applies late or twice, that only leaves numbers unused.
+            Action::RaiseCounter(..) => 0,
         }
     }
 
@@ -336,6 +342,9 @@ impl MapState {
                 self.map.revoked.insert(serial);
                 update.revoked.insert(serial);
                 Outcome::Revoked
+            }
+            Action::RaiseCounter(ref volume, to) => {
+                Outcome::Counted(self.raise_counter(volume, to)?)
             }
             Action::Finalize(version) => {
                 if self.end_old_services(version) {

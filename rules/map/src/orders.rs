@@ -5,7 +5,9 @@ use onecopy_wire::version::ClusterVersion;
 use onecopy_wire::{NodeId, Serial, ServerId, ShardId, VolumeId};
 use serde::{Deserialize, Serialize};
 
-use super::{LossReport, NewServer, RewriteEdit, SnapshotEdit, Succession, VolumeEdit, VolumeRef};
+use super::{
+    Counter, LossReport, NewServer, RewriteEdit, SnapshotEdit, Succession, VolumeEdit, VolumeRef,
+};
 
 /// What an operator can ask for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,6 +98,8 @@ pub enum Action {
     /// Every shard has committed the cuts of these, in the term that held the writes for them. All
     /// are named, or none. Since version 8.
     NameSnapshots(Vec<(VolumeRef, VolumeId)>),
+    /// Raises a counter for this volume's engine, unless it is that high already. Since version 8.
+    RaiseCounter(VolumeRef, Counter),
 }
 
 /// An action that applies at most once, however often it is sent.
@@ -122,4 +126,6 @@ pub enum Outcome {
     Revoked,
     /// The cluster's version has risen.
     Finalized,
+    /// The counter had this value before. Since version 8.
+    Counted(u32),
 }

@@ -10,7 +10,7 @@ use super::{Refusal, clones};
 
 const MAX_NAME: usize = 64;
 /// Every change sends the whole list to every process, so it must stay small. Snapshots count too.
-const MAX_VOLUMES: usize = 4096;
+pub(super) const MAX_VOLUMES: usize = 4096;
 
 /// One volume for good. An order names this, since a name alone may pass to another volume.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

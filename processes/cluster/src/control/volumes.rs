@@ -1,7 +1,7 @@
 //! An operator's calls that read and change volumes.
 
 use onecopy_map_rules::{
-    Action, Order, Outcome, PartialRound, Refusal, RewriteEdit, SnapshotEdit, VolumeEdit,
+    Action, Counter, Order, Outcome, PartialRound, Refusal, RewriteEdit, SnapshotEdit, VolumeEdit,
     VolumeRef, check_volume_name,
 };
 use onecopy_os::random;
@@ -235,6 +235,17 @@ impl Control {
     /// See [`Action::NameSnapshots`].
     pub fn name_snapshots(&self, group: Vec<(VolumeRef, VolumeId)>) -> Result<(), ControlError> {
         self.order(Action::NameSnapshots(group)).map(drop)
+    }
+
+    /// See [`Action::RaiseCounter`]. Gives its value before. A cluster of version 7 keeps none, and gives 0.
+    pub fn raise_counter(&self, volume: &Volume, id: u64, value: u32) -> Result<u32, ControlError> {
+        if self.map()?.version < ClusterVersion(8) {
+            return Ok(0);
+        }
+        match self.order(Action::RaiseCounter(volume.into(), Counter { id, value }))? {
+            Outcome::Counted(before) => Ok(before),
+            _ => Err(wrong_answer()),
+        }
     }
 
     /// See [`Call::Folded`].

@@ -112,6 +112,7 @@ impl From<stored::MapEdit> for MapEdit {
             Detacher(volume, node) => Self::Detacher(volume, node),
             Awaited(server, why) => Self::Awaited(server, why),
             Cuts(volume, it) => Self::Cuts(volume, it),
+            Counter(volume, it) => Self::Counter(volume, it),
             Stranded(volume, clients) => Self::Stranded(volume, clients),
             Rewrite(volume, it) => Self::Rewrite(volume, it),
             Cloned(id, it) => Self::Cloned(id, it.map(Into::into)),
@@ -129,6 +130,7 @@ impl From<stored::Outcome> for Outcome {
             Moving(shards) => Self::Moving(shards),
             Revoked => Self::Revoked,
             Finalized => Self::Finalized,
+            Counted(before) => Self::Counted(before),
         }
     }
 }

@@ -121,6 +121,7 @@ impl From<&MapEdit> for stored::MapEdit {
             MapEdit::Awaited(server, why) => Self::Awaited(server, why),
             MapEdit::Stranded(volume, clients) => Self::Stranded(volume, clients),
             MapEdit::Cuts(volume, ref it) => Self::Cuts(volume, it.clone()),
+            MapEdit::Counter(volume, it) => Self::Counter(volume, it),
             MapEdit::Rewrite(volume, ref it) => Self::Rewrite(volume, it.clone()),
             MapEdit::Cloned(id, ref it) => Self::Cloned(id, it.as_ref().map(Into::into)),
             MapEdit::Snapshot(volume, id, ref it) => {
@@ -138,6 +139,7 @@ impl From<&Outcome> for stored::Outcome {
             Outcome::Moving(shards) => Self::Moving(shards),
             Outcome::Revoked => Self::Revoked,
             Outcome::Finalized => Self::Finalized,
+            Outcome::Counted(before) => Self::Counted(before),
         }
     }
 }

@@ -8,10 +8,10 @@
 use std::collections::BTreeSet;
 
 use onecopy_cluster::Address;
-use onecopy_map_rules::Cuts;
 use onecopy_map_rules::stored::{
     Cloned, ClusterMap, Member, ServerInfo, ShardEntry, Snapshot, Volume,
 };
+use onecopy_map_rules::{Counter, Cuts};
 use onecopy_map_rules::{Doubt, Stranded};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::rewrite::Rewrite;
@@ -133,6 +133,8 @@ pub enum MapEdit {
     Cloned(VolumeId, Option<Cloned>),
     /// Since version 8.
     Cuts(VolumeId, Option<Box<Cuts>>),
+    /// Since version 8.
+    Counter(VolumeId, Option<Counter>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,6 +144,8 @@ pub enum Outcome {
     Moving(Vec<ShardId>),
     Revoked,
     Finalized,
+    /// Since version 8.
+    Counted(u32),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
