@@ -29,8 +29,17 @@ Two rollbacks to one snapshot find the same volume, so both would choose timelin
 |---|---|
 | Ask the archive | Done if there is a `restore_command`, for histories alone. Most primaries have none. |
 | A random or clock-based number | Standbys fetch every history in between, and a recovery stops looking at the first that is missing. |
-| Keep the highest timeline in the map | Exact, but it needs a new order that a node may give, and the coordinators at each promotion. |
-| **Pass one number for each rollback** | Chosen. |
+| Pass one number for each rollback | The first choice. It guesses what the undone histories did, and was wrong after a crash ([4104](bugs/4104-a-crash-in-the-first-start-skips-a-timeline.md)), an import ([4102](bugs/4102-an-import-reused-a-rollbacks-timeline.md)) and a failover. It stays as the least, for coordinators of version 7 and restored ones. |
+| Have a start choose its own unfinished timeline again | It mends only the crash, and the log would have to begin one timeline twice. |
+| A number that the map has already, such as the volumes' revision | It never goes back, but each snapshot and round raises it, and each number in between needs a file. |
+| **Keep the highest timeline in the map** | Chosen. It was first put off, as it needs a new order that a node may give, and the coordinators at each promotion. But all calls wait without those anyway. |
+
+The order raises a counter to at least a number, and says what it was before. The counter is named by the system identifier, which standbys, backups and imports share.
+PostgreSQL asks for the number that it would take, and goes on past the answer until it gets one. That comes before the timeline's first byte, so a crash, a frozen process or a repeated order only leaves a number unused.
+A start, and a standby that follows another's timeline, raise it too. A copy that is about to get a new identity does not, or each staging clone would cost the original a stand-in.
+
+Each volume has one line in the map, and a counter's value is the highest of its lines. A table by identifier was simpler, but any credential could have filled it.
+A deleted volume's line stays, as its backup may be imported. The oldest of those go at 8,192 lines. Whoever may write some volume and knows an instance's identifier can raise its counter, which makes its next promotion write that many stand-ins.
 
 Each number that is passed gets a stand-in history. Whether the archive has the real one is unknown: a rollback may have been followed by no start. Without it, a recovery to `latest` would silently end in the abandoned history.
 With it, a command that never replaces a file would fail for ever. A command that does replace files may replace an abandoned timeline's history, unless `restore_command` is set.
@@ -51,5 +60,5 @@ So it is set only if `pg_subscription` has a page, and the launcher reads the fi
 
 ## What is left
 
-Without a `restore_command`, a number can still be used twice: after two imports of one backup, after a failover in the undone history, or if a crash in the first start made that skip a number. Stock PostgreSQL has the first two.
+Without a `restore_command`, a number can still be used twice by copies that share no cluster: one in another cluster, or a standby on files ([4106](bugs/4106-another-cluster-reuses-a-timeline.md)). Stock PostgreSQL has that limit too.
 A planned change of site also costs the logical slots, as a clean stop does not show that the original never ran again.

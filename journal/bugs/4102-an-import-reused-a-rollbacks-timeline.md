@@ -5,4 +5,4 @@
 - **Cause.** The number passed only the new volume's rollbacks.
 - **Fix.** It also passes those that the original has had since the copy was taken.
 - **Test.** `tests/cases/run 4102`.
-- **What is left.** Without a `restore_command`, nothing tells of them if the original is deleted or in another cluster. A primary cannot catch the collision, as a standby never shows it its history.
+- **What is left.** Nothing in one cluster, since [4104](4104-a-crash-in-the-first-start-skips-a-timeline.md). For another, see [4106](4106-another-cluster-reuses-a-timeline.md).

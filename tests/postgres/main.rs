@@ -33,5 +33,6 @@ mod snapshots;
 mod space;
 mod standbys;
 mod suites;
+mod timelines;
 mod waits;
 mod watching;

@@ -8,8 +8,8 @@ use onecopy_launch::Spec;
 use rustix::process::{Signal, kill_process};
 
 use crate::common::{TestCluster, eventually, scratch};
-use crate::instance::{FIRST, Instance};
-use crate::site::{Site, ok};
+use crate::instance::{AGENT, FIRST, Instance};
+use crate::site::{Site, fails, ok, run};
 
 const STORED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored");
 const STATE: &str = "SELECT count(*), sum(n) FROM fast; SELECT sum(n) FROM plain;
@@ -74,6 +74,41 @@ fn an_instance_that_crashes_under_another_releases_files_ends_and_says_why() {
     fs::rename(agent.with_extension("new"), &agent).unwrap();
     let _postgres = Instance::start(&site, FIRST);
     assert_eq!(site.sql("SELECT sum(n) FROM t"), "500500");
+}
+
+/// The stored instance has run since a rollback, and then got its slot and the snapshot `fed@later`.
+fn changes_after_rebuild(site: &Site, gone_back: &str) -> Result<String, String> {
+    site.allow_volumes(&["fed".into()]);
+    let rebuild = format!("{AGENT} rebuild --cluster cluster.toml --volume fed data-{FIRST}");
+    // A refusal leaves nothing that the next try could take for an answer.
+    for _ in 0..2 {
+        fails(&mut site.command(&rebuild), &["--gone-back yes", "--gone-back no"]);
+    }
+    site.sh(&format!("{rebuild} --gone-back {gone_back}"));
+    Instance::start(site, FIRST).end(Signal::INT);
+    // From now on the volume tells.
+    site.rebuild(FIRST, "fed");
+    let _postgres = Instance::start(site, FIRST);
+    let changes = "SELECT count(*) FROM pg_logical_slot_peek_changes('feed', null, null)";
+    run(&mut site.psql(FIRST, "postgres", changes))
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_rollback_from_before_the_last_run_of_0_6_0_costs_no_slot() {
+    assert_eq!(changes_after_rebuild(&site_of("0.6.0-fed"), "no"), Ok("3".into()));
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
+fn a_rollback_to_a_snapshot_of_0_6_0_leaves_no_slot_valid() {
+    let site = site_of("0.6.0-fed");
+    eventually("the upgrade is finalized", || {
+        site.cluster.onecopy("upgrade finalize").output().status.success()
+    });
+    site.cluster.onecopy("snapshot rollback fed@later --yes").ok();
+    let refusal = changes_after_rebuild(&site, "yes").unwrap_err();
+    assert!(refusal.contains("slot"), "{refusal}");
 }
 
 macro_rules! ends {

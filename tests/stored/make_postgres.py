@@ -2,6 +2,7 @@
 """Stores a cluster with three PostgreSQL instances of one release, for `tests/postgres/releases.rs`.
 
 Usage, not as root: make_postgres.py BUILD PREFIX NAME, where BUILD is as for make.py, and PREFIX has its PostgreSQL.
+A NAME that ends in `-fed` gets one instance instead, which has run since a rollback and has a logical slot.
 """
 
 import contextlib
@@ -90,6 +91,28 @@ def run_instance(cluster: Cluster, end: str) -> None:
         link.symlink_to("../.." / tablespace)
 
 
+def run_fed_instance(cluster: Cluster) -> None:
+    def control(verb: str) -> None:
+        subprocess.run(["pg_ctl", "-D", "data", verb], check=True)
+
+    cluster.run("volume create fed --size 4GiB")
+    subprocess.run(["initdb", "--no-locale", "--wal-segsize=1", "-U", "postgres", "data"], check=True)
+    Path("data/postgresql.auto.conf").write_text(SETTINGS.format(volume="fed") + "wal_level = logical\n")
+    control("start")
+    cluster.run("snapshot create fed@early")
+    control("stop")
+    cluster.run("snapshot rollback fed@early --yes")
+    shutil.rmtree("data")
+    subprocess.run("onecopy-postgres-agent rebuild --cluster cluster.toml --volume fed data".split(), check=True)
+    control("start")
+    ask("CREATE TABLE t (n int)")
+    ask("SELECT pg_create_logical_replication_slot('feed', 'test_decoding')")
+    ask("INSERT INTO t VALUES (1)")
+    control("stop")
+    cluster.run("snapshot create fed@later")
+    shutil.rmtree("data")
+
+
 def main(build: str, prefix: str, name: str) -> None:
     archive = Path(__file__).resolve().with_name(f"postgres-{name}.tar.xz")
     assert not archive.exists(), "keep the old archive, and choose another name"
@@ -100,8 +123,11 @@ def main(build: str, prefix: str, name: str) -> None:
         os.chdir(directory)
         try:
             cluster.form()
-            for end in ["stopped", "killed", "torn"]:
-                run_instance(cluster, end)
+            if name.endswith("-fed"):
+                run_fed_instance(cluster)
+            else:
+                for end in ["stopped", "killed", "torn"]:
+                    run_instance(cluster, end)
             cluster.stop(*cluster.processes)
         finally:
             cluster.kill(*cluster.processes)

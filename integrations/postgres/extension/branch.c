@@ -54,8 +54,9 @@ demand_branch(void)
 /*
  * PostgreSQL takes the first timeline that has no history, and standbys and recoveries
  * expect one for each number below.  So those that may have been used get a stand-in.
+ * Gives the one that it would then take.
  */
-static void
+static TimeLineID
 pass_used_timelines(TimeLineID parent, TimeLineID least, XLogRecPtr end)
 {
 	for (TimeLineID timeline = parent + 1;; timeline++)
@@ -81,7 +82,22 @@ pass_used_timelines(TimeLineID parent, TimeLineID least, XLogRecPtr end)
 		else if (timeline < least)
 			writeTimeLineHistory(timeline, parent, end, STAND_IN);
 		else
+			return timeline;
+	}
+}
+
+/* Only the cluster knows what histories that were undone, and other copies, have used. */
+static void
+claim_timeline(TimeLineID parent, TimeLineID wanted, XLogRecPtr end)
+{
+	for (;;)
+	{
+		TimeLineID	used;
+
+		WAIT_FOR(WAIT_SYNC, used = onecopy_claim_timeline(agent, wanted));
+		if (used < wanted)
 			return;
+		wanted = pass_used_timelines(parent, used + 1, end);
 	}
 }
 
@@ -134,7 +150,10 @@ prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end)
 
 	/* A standby that got more WAL from a server has caught up with a history that others share. */
 	if (branch.parent == 0 || (end > branch.end && has_streamed_past(branch.end)))
+	{
+		claim_timeline(parent, findNewestTimeLine(parent) + 1, end);
 		return;
+	}
 	ereport(LOG, errmsg("onecopy: the volume has gone back to %X/%X, or is a copy, so a new timeline begins",
 						LSN_FORMAT_ARGS(end)));
 	/* That cause is the one that takes every logical slot. */
@@ -144,7 +163,7 @@ prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end)
 				errhint("Drop them, and give each consumer a new slot and a new copy of the data."));
 	if (may_have_subscriptions())
 		stop_subscriptions();
-	pass_used_timelines(parent, branch.least, end);
+	claim_timeline(parent, pass_used_timelines(parent, branch.least, end), end);
 	mark_due_files();
 
 	/* An earlier branch may have archived it as partial.  The new timeline starts with a copy. */

@@ -29,6 +29,7 @@ extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
 extern bool onecopy_is_gone(Agent *);
 extern Failure onecopy_last_words(Agent *);
 extern Branch onecopy_branch(Agent *);
+extern TimeLineID onecopy_claim_timeline(Agent *, TimeLineID);
 extern void onecopy_stop(Agent **);
 extern bool onecopy_lease_is_live(Agent *);
 extern Failure onecopy_read(Agent *, PageId first, void **pages, uint32 count,

@@ -1,6 +1,6 @@
 """Under the last release, an instance was rolled back once. It has run since, and got a logical slot. It then moves to a host with this
 release, by `rebuild`. Nothing has gone back since the slot was made.
-Must hold: it comes up with its slots (PG6).
+Must hold: it comes up with its slots (PG6). If `rebuild` asks whether the volume has gone back, it is told the truth.
 Usage: SCRIPT BINARY PG_PREFIX [control], with 0.6.0's prefix in OLD_PG_PREFIX. With `control` there never was a rollback."""
 
 from pg_replicas import *
@@ -19,7 +19,9 @@ if not CONTROL:
 pg.do("select pg_create_logical_replication_slot('feed', 'test_decoding')", "create table t as select 1 n")
 pg.control("stop")
 shutil.rmtree("pg")
-agent("rebuild", "pg", "pg")
+rebuild = ["onecopy-postgres-agent", "rebuild", "--cluster", f"{DIR}/cluster.toml", "--volume", "pg", "pg"]
+if "--gone-back no" in run(*rebuild).stderr:
+    must(*rebuild, "--gone-back", "no")
 pg.prefix = None
 changes = pg.start().ask("select count(*) from pg_logical_slot_peek_changes('feed', null, null)")
 verdict(changes.isdigit(), f"the slot's changes: {changes}")

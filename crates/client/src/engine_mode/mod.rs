@@ -4,6 +4,7 @@
 
 mod attach;
 mod callback;
+mod coordinators;
 mod queue;
 mod reopening;
 mod shared_queue;

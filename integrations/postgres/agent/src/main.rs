@@ -23,6 +23,7 @@ use std::time::Duration;
 use std::{io, process, thread};
 
 use anyhow::{Context, Result, ensure};
+use clap::builder::BoolishValueParser;
 use clap::{Args, Parser};
 use crossbeam_channel::{Receiver, Sender};
 use onecopy_client::{ClusterFile, EngineVolume, Error, Lease};
@@ -33,7 +34,7 @@ use rustix::process::{Signal, getppid, kill_process, set_parent_process_death_si
 use signal_hook::consts::SIGQUIT;
 
 use crate::attachment::Occupied;
-use crate::instance::{Instance, Role, Start, room};
+use crate::instance::{Instance, Role, Start, Told, room};
 use crate::relay::Relay;
 use crate::space::keeper;
 
@@ -102,15 +103,22 @@ struct CopyArgs {
     // under the same names. Give it once that is gone. See journal/postgresql-copies.md.
     #[arg(long, group = "role")]
     as_original: bool,
+    /// Whether the volume was rolled back, promoted or imported after its instance last ran. It
+    /// counts only if 0.6.0 or earlier ran that last, and `rebuild` asks for it
+    // `no` keeps logical slots and subscriptions. It is unset, as a wrong `no` makes a subscriber
+    // skip commits. See journal/bugs/4103-a-rebuild-after-an-upgrade-costs-the-slots.md.
+    #[arg(long, value_name = "yes|no", value_parser = BoolishValueParser::new())]
+    gone_back: Option<bool>,
 }
 
 impl CopyArgs {
-    fn role(self) -> Option<Role> {
-        match self.standby_of {
+    fn told(self) -> Told {
+        let role = match self.standby_of {
             Some(primary) => Some(Role::Standby { primary, slot: self.slot.unwrap_or_default() }),
             None if self.separate => Some(Role::Separate),
             None => self.as_original.then_some(Role::Original),
-        }
+        };
+        Told { role, has_gone_back: self.gone_back }
     }
 }
 
@@ -134,7 +142,7 @@ fn main() -> Result<()> {
     rustix::process::umask(rustix::fs::Mode::from_raw_mode(0o077));
     let (cluster, directory) = (path::absolute(place.cluster)?, path::absolute(&place.directory)?);
     let outcome = match copy {
-        Some(copy) => instance::rebuild(&cluster, &place.volume, &directory, copy.role()),
+        Some(copy) => instance::rebuild(&cluster, &place.volume, &directory, copy.told()),
         None => instance::move_onto(&cluster, &place.volume, &directory),
     };
     outcome.with_context(|| format!("volume {:?}", place.volume))?;

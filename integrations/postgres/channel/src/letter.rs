@@ -71,6 +71,8 @@ pub enum Request {
     SaveFiles(Scope),
     /// Is answered once the files of the segment that starts at this LSN have what the volume has.
     Fetch { segment: u64 },
+    /// Asks to begin this timeline, which it may if the reply names a lower one.
+    ClaimTimeline(u32),
     /// Says how a change of the letter's path has ended.
     Changed(Change),
     /// Is answered if this part of the letter's path should have this checksum.
@@ -155,6 +157,8 @@ pub enum Reply {
     FromWrite,
     /// The fork has this many blocks.
     Length(u32),
+    /// This was the highest timeline that the instance or a copy had used.
+    UsedTimeline(u32),
     /// The letter's bytes start with a message of this length.
     Failed(u32),
 }

@@ -87,6 +87,14 @@ impl Agent {
         })
     }
 
+    /// Gives the highest timeline that had been used.
+    pub fn claim_timeline(&self, timeline: u32) -> u32 {
+        match self.wait(self.slot(Request::ClaimTimeline(timeline)).post()).reply {
+            Reply::UsedTimeline(used) => used,
+            other => unreachable!("{other:?} is no timeline"),
+        }
+    }
+
     /// Ends any trace, and starts one unless the path is empty.
     pub fn record(&self, path: &[u8]) -> Result<(), String> {
         let mut slot = self.slot(Request::Record { path_length: path.len() as u32 });

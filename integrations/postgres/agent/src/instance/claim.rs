@@ -6,7 +6,7 @@
 use anyhow::{Result, bail, ensure};
 use onecopy_client::{Access, ClusterFile, EngineOptions, EngineVolume};
 use onecopy_cluster::Control;
-use onecopy_wire::map::ClusterMap;
+use onecopy_wire::map::{ClusterMap, Volume};
 use onecopy_wire::version::ClusterVersion;
 
 use super::REBUILD;
@@ -49,6 +49,7 @@ pub fn check_rollbacks(map: &ClusterMap, run: &Run) -> Result<()> {
 /// What the working directory has to show.
 pub struct Claim {
     pub run: Run,
+    pub volume: Volume,
     pub outside: Outside,
     pub losses: Losses,
     pub version: ClusterVersion,
@@ -91,7 +92,16 @@ impl Claim {
         let progress = progress.unwrap_or_default();
         let losses = losses::check(file, progress.losses.as_ref())?;
         let version = map.version;
-        let this = Self { run, outside, losses, version, progress, stamp, is_restart };
+        let this = Self {
+            run,
+            volume: about.clone(),
+            outside,
+            losses,
+            version,
+            progress,
+            stamp,
+            is_restart,
+        };
         match (&about.attachment, &this.stamp) {
             (None, stamp) => {
                 this.check(&Label::read(&reader)?, about.blocks)?;

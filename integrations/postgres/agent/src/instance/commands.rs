@@ -16,10 +16,10 @@ use super::copy::{self, Kinship, Role};
 use super::head::{Head, Label};
 use super::layout::{CONTROL, children};
 use super::marks::{self, Outside};
-use super::room;
 use super::run::{self, Origin, Progress, Run};
 use super::settings::{point_at, setting};
 use super::skeleton::Skeleton;
+use super::{logical, room};
 use crate::attachment::{self, Occupied};
 use crate::space::Space;
 
@@ -27,18 +27,32 @@ use crate::space::Space;
 const HOLDER_PATIENCE: Duration = Duration::from_secs(5);
 const NO_INSTANCE: &str = "the volume holds no whole instance of PostgreSQL; one of 0.3.0 or earlier \
                            must first be started once, from its own data directory";
+const CANNOT_TELL: &str = "an earlier release ran its instance last, so nothing tells whether it has \
+    been rolled back, promoted or imported since. If it has, logical replication would skip commits, \
+    so its slots must become invalid and its subscriptions stop: add `--gone-back yes`. If the \
+    instance has run on it after that, start this release once in the old data directory, or add \
+    `--gone-back no`";
 
-/// Without a `role`, a copy of another volume gets the one that is safe.
-pub fn rebuild(cluster: &Path, name: &str, directory: &Path, role: Option<Role>) -> Result<()> {
+/// What the operator says of the volume.
+#[derive(Default)]
+pub struct Told {
+    /// Without one, a copy of another volume gets the one that is safe.
+    pub role: Option<Role>,
+    /// It counts only if the volume cannot tell.
+    pub has_gone_back: Option<bool>,
+}
+
+pub fn rebuild(cluster: &Path, name: &str, directory: &Path, told: Told) -> Result<()> {
     let file = ClusterFile::load(cluster)?;
-    if let (Role::Separate, head) = rebuild_as(cluster, &file, name, directory, role)? {
+    if let (Role::Separate, head) = rebuild_as(cluster, &file, name, directory, told)? {
         copy::recover(&head)?;
         let (volume, version) =
             (attach(&file, name, Access::Inspect)?, Control::new(&file).map()?.version);
         copy::give_new_identity(&mut Blocks::new(&volume, &Space::open(&volume, version)?)?)?;
         volume.close();
         empty_directory()?;
-        rebuild_as(cluster, &file, name, directory, Some(Role::Original))?;
+        let told = Told { role: Some(Role::Original), ..Told::default() };
+        rebuild_as(cluster, &file, name, directory, told)?;
     }
     Ok(())
 }
@@ -54,7 +68,7 @@ fn rebuild_as(
     file: &ClusterFile,
     name: &str,
     directory: &Path,
-    role: Option<Role>,
+    told: Told,
 ) -> Result<(Role, Head)> {
     let (about, map) = (Control::new(file).volume(name)?, Control::new(file).map()?);
     fs::create_dir_all(directory).with_context(|| format!("cannot make {directory:?}"))?;
@@ -78,10 +92,14 @@ fn rebuild_as(
     run.save(&losses)?;
     skeleton.forget_discarded_segments(&mut blocks, &head)?;
     super::make_directory(&mut blocks, &head, &skeleton, &mut run)?;
-    let role = match kinship.choose(role, &skeleton) {
-        Ok(role) => role,
+    let (role, has_gone_back) = match judge(kinship, told, &skeleton, run.rollbacks) {
+        Ok(verdict) => verdict,
         Err(refusal) => {
-            volume.close();
+            // The next `rebuild` would take the attachment for that of an instance which has run on it.
+            match about.attachment {
+                Some(_) => volume.close(),
+                None => volume.detach()?,
+            }
             return empty_directory().and(Err(refusal));
         }
     };
@@ -91,15 +109,6 @@ fn rebuild_as(
     }
     role.set_up(name)?;
     point_at(cluster, file, name)?;
-    // An earlier release's skeleton does not say how many rollbacks its instance has seen.
-    let has_gone_back = kinship != Kinship::Own || skeleton.lineage.is_none() && run.rollbacks > 0;
-    if has_gone_back && kinship == Kinship::Own {
-        println!(
-            "An earlier release ran it last, and the volume has been rolled back at some time, so \
-             the first start will make its logical slots invalid and turn its subscriptions off. \
-             If it has run since that rollback, first start this release in its old directory."
-        );
-    }
     run.origin = Origin { has_gone_back, is_separating: role == Role::Separate };
     run.save_with(&Progress { builder: Some(volume.id()), ..Progress::at_start(&losses) })?;
     // It comes last, as PostgreSQL could then start, and must not without its role.
@@ -107,6 +116,31 @@ fn rebuild_as(
     rustix::fs::syncfs(File::open(".")?)?;
     volume.close();
     Ok((role, head))
+}
+
+/// Gives the directory's role, and whether the volume has gone back since its instance last ran.
+/// Call it once the working directory has the skeleton's files.
+fn judge(
+    kinship: Kinship,
+    told: Told,
+    skeleton: &Skeleton,
+    rollbacks: u64,
+) -> Result<(Role, bool)> {
+    // 0.6.0 does not say how many rollbacks its instance has seen, nor 0.5.0 on which volume it ran.
+    let cannot_tell = match kinship {
+        Kinship::Own => skeleton.lineage.is_none() && rollbacks > 0,
+        Kinship::Restored => skeleton.home.is_none() && told.role.is_none(),
+        _ => false,
+    };
+    let has_gone_back = match told.has_gone_back {
+        _ if !cannot_tell => kinship != Kinship::Own,
+        Some(answer) => answer,
+        None if logical::is_in_use()? => bail!(CANNOT_TELL),
+        // A timeline too many does no harm.
+        None => true,
+    };
+    let kinship = if has_gone_back { kinship } else { Kinship::Own };
+    Ok((kinship.choose(told.role, skeleton)?, has_gone_back))
 }
 
 /// Does what the first start with the extension would, and adds the settings for it.

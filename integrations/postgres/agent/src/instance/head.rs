@@ -81,6 +81,10 @@ impl Head {
         ]
     }
 
+    pub fn identifier(&self) -> u64 {
+        u64::from_ne_bytes(self.control_field(0))
+    }
+
     /// Gives `pg_control` another identifier of the system, which is its first field.
     pub fn set_identifier(&mut self, identifier: u64) {
         self.control[..8].copy_from_slice(&identifier.to_ne_bytes());

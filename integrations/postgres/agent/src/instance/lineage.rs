@@ -40,6 +40,7 @@ impl Lineage {
         let losses = losses.values().map(|it| u128::from(it.0)).sum();
         let is_home = skeleton.home == Some(run.volume);
         // Each time that it went back may have begun a timeline, of which the volume knows nothing.
+        // Coordinators of version 7, or that were restored, know of none either.
         let steps = if is_home && skeleton.lineage.is_some() {
             run.rollbacks.abs_diff(old.rollbacks) + u64::from(losses > old.losses)
         } else if run.origin.has_gone_back || skeleton.home.is_some() && !is_home {

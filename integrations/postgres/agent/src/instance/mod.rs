@@ -8,6 +8,7 @@
 //!   its WAL and the slots that were put in it after a clean stop.
 //! - The skeleton takes only the changes that are in the [register], and no file gives a relation's size.
 //! - A volume that has gone back begins a new timeline, which its [lineage] demands until it has.
+//! - No [timeline](timelines) begins that the cluster has seen this instance or a copy use.
 //! - A directory that is refused has not attached the volume, as far as that can be told from outside.
 
 mod blocks;
@@ -19,6 +20,7 @@ mod deleted;
 mod head;
 mod layout;
 mod lineage;
+mod logical;
 mod losses;
 mod marks;
 mod register;
@@ -28,6 +30,7 @@ mod saver;
 mod settings;
 mod skeleton;
 mod slot;
+mod timelines;
 mod wal;
 
 use std::fs::{self, File};
@@ -44,7 +47,7 @@ use crate::attachment;
 use crate::space::Space;
 pub use blocks::Blocks;
 use claim::Claim;
-pub use commands::{move_onto, rebuild};
+pub use commands::{Told, move_onto, rebuild};
 pub use copy::Role;
 use deleted::Deleted;
 use head::{Head, Label};
@@ -54,6 +57,7 @@ use register::Register;
 use run::{Progress, Run};
 use saver::Saver;
 use skeleton::{Kept, Skeleton};
+use timelines::Timelines;
 pub use wal::Groups;
 use wal::Shipper;
 
@@ -143,6 +147,8 @@ impl Instance {
         let shipper =
             Shipper::new(Blocks::new(&volume, &space)?, Arc::clone(&chunks), seals, &head.wal);
         (skeleton.home, skeleton.lineage) = (Some(run.volume), Some(lineage));
+        let system = (!lineage.is_separating).then(|| head.identifier());
+        let timelines = Timelines::new(&volume, claim.volume, system);
         let mut saver = Saver {
             channel,
             blocks,
@@ -152,6 +158,7 @@ impl Instance {
             backlog: log.backlog,
             most_recycled: retention.most_recycled,
             register,
+            timelines,
             run,
             progress: Progress::at_start(&losses),
             _directory_lock: lock,

@@ -1,5 +1,5 @@
 //! The thread that stores the skeleton and `pg_control` when PostgreSQL would flush them. It also
-//! fetches the WAL's backlog, as nothing else frees that.
+//! claims timelines, and fetches the WAL's backlog, as nothing else frees that.
 
 use std::convert::Infallible;
 use std::fs::File;
@@ -15,6 +15,7 @@ use super::head::Head;
 use super::register::Register;
 use super::run::{Origin, Progress, Run};
 use super::skeleton::{Occasion, Skeleton};
+use super::timelines::Timelines;
 use super::wal::{Backlog, Chunks};
 use crate::attachment::check_no_loss;
 
@@ -28,6 +29,7 @@ pub struct Saver {
     /// Bytes of WAL whose space is kept for later WAL.
     pub(super) most_recycled: u64,
     pub(super) register: Arc<Register>,
+    pub(super) timelines: Timelines,
     pub(super) run: Run,
     pub(super) progress: Progress,
     pub(super) _directory_lock: File,
@@ -41,6 +43,7 @@ impl Saver {
     ) -> Result<Infallible> {
         loop {
             let slot = requests.recv()?;
+            let mut reply = Reply::Done;
             let saved = match slot.request {
                 Request::SaveControl { length } => {
                     self.save_control(&slot.bytes[..length as usize])
@@ -55,10 +58,13 @@ impl Saver {
                     &self.register.seals,
                     segment,
                 ),
+                Request::ClaimTimeline(timeline) => self.timelines.claim(timeline).map(|used| {
+                    reply = Reply::UsedTimeline(used);
+                }),
                 other => unreachable!("{other:?} is not the saver's"),
             };
             match saved {
-                Ok(()) => slot.reply(anyhow::Ok(Reply::Done)),
+                Ok(()) => slot.reply(anyhow::Ok(reply)),
                 // A local disk that has no room for the backlog fails only its reader.
                 Err(error)
                     if matches!(slot.request, Request::Fetch { .. }) && error.is::<io::Error>() =>
@@ -122,6 +128,7 @@ impl Saver {
 
     /// Writes the head, once the volume has all WAL that it may rest on.
     fn switch(&mut self) -> Result<()> {
+        self.timelines.note(self.head.latest_timeline())?;
         self.await_wal();
         // A later checkpoint would give up WAL that can mend pages which have gone back.
         check_no_loss(&self.blocks.volume)?;
