@@ -140,7 +140,10 @@ pub enum MapEdit {
 #[derive(Serialize, Deserialize)]
 pub enum Outcome {
     Volume(Volume),
-    Loss { survived: Vec<ShardId>, at_risk: Vec<ShardId> },
+    Loss {
+        survived: Vec<ShardId>,
+        at_risk: Vec<ShardId>,
+    },
     Moving(Vec<ShardId>),
     Revoked,
     Finalized,

@@ -48,7 +48,9 @@ pub fn rebuild(cluster: &Path, name: &str, directory: &Path, told: Told) -> Resu
         copy::recover(&head)?;
         let (volume, version) =
             (attach(&file, name, Access::Inspect)?, Control::new(&file).map()?.version);
-        copy::give_new_identity(&mut Blocks::new(&volume, &Space::open(&volume, version)?)?)?;
+        let outside = Outside::new(&file, &Control::new(&file).volume(name)?);
+        let space = Space::open(&volume, &outside, version)?;
+        copy::give_new_identity(&mut Blocks::new(&volume, &space)?)?;
         volume.close();
         empty_directory()?;
         let told = Told { role: Some(Role::Original), ..Told::default() };
@@ -74,11 +76,12 @@ fn rebuild_as(
     fs::create_dir_all(directory).with_context(|| format!("cannot make {directory:?}"))?;
     ensure!(fs::read_dir(directory)?.next().is_none(), "{directory:?} is not empty");
     fs::set_permissions(directory, Permissions::from_mode(0o700))?;
-    ensure!(Outside::new(file, &about).is_marked()?, NO_INSTANCE);
+    let outside = Outside::new(file, &about);
+    ensure!(outside.is_marked()?, NO_INSTANCE);
 
     let volume = attach(file, name, Access::Inspect)?;
     let Label::Head(head, _) = Label::read(&volume)? else { bail!(NO_INSTANCE) };
-    let mut blocks = Blocks::new(&volume, &Space::open(&volume, map.version)?)?;
+    let mut blocks = Blocks::new(&volume, &Space::open(&volume, &outside, map.version)?)?;
     let mut skeleton = Skeleton::load(&mut blocks, head.skeleton)?;
     let kinship = Kinship::of(file, &map, &about, &skeleton);
     env::set_current_dir(directory)?;
@@ -159,7 +162,8 @@ pub fn move_onto(cluster: &Path, name: &str, directory: &Path) -> Result<()> {
     let claim = Claim::make(&file, name, false)?;
     ensure!(!claim.run.is_converted, "{directory:?} is on this volume already");
     let volume = attach(&file, name, Access::Exclusive)?;
-    super::take_head(&mut Blocks::new(&volume, &Space::open(&volume, claim.version)?)?, &claim)?;
+    let space = Space::open(&volume, &claim.outside, claim.version)?;
+    super::take_head(&mut Blocks::new(&volume, &space)?, &claim)?;
     point_at(cluster, &file, name)
 }
 

@@ -53,6 +53,7 @@ use deleted::Deleted;
 use head::{Head, Label};
 use lineage::Lineage;
 use losses::Losses;
+pub use marks::Outside;
 use register::Register;
 use run::{Progress, Run};
 use saver::Saver;
@@ -96,7 +97,7 @@ impl Instance {
         let losses = losses::check(file, Some(&claim.losses))?;
         let map = Control::new(file).map()?;
         claim::check_rollbacks(&map, &claim.run)?;
-        let space = Space::open(&volume, claim.version)?;
+        let space = Space::open(&volume, &claim.outside, claim.version)?;
         let mut blocks = Blocks::new(&volume, &space)?;
         let ((mut head, lists), is_rebuilt) = (take_head(&mut blocks, &claim)?, claim.is_rebuilt());
         let mut run = claim.run;

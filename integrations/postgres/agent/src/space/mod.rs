@@ -28,6 +28,7 @@ pub use self::table::Writes;
 use self::unit::EXTENT;
 pub use self::unit::{Grain, Unit};
 use crate::attachment::STORAGE_TIMEOUT;
+use crate::instance::Outside;
 
 /// So many units of each grain are kept spare, and the stock is filled up when half are gone.
 const SPARES: [usize; 2] = [32, 256];
@@ -53,8 +54,8 @@ pub struct Space {
 
 impl Space {
     /// Each fork is as long as its units, until it is told otherwise.
-    pub fn open(volume: &EngineVolume, version: ClusterVersion) -> Result<Self> {
-        let (table, mut placement) = (Table::load(volume)?, Placement::default());
+    pub fn open(volume: &EngineVolume, outside: &Outside, version: ClusterVersion) -> Result<Self> {
+        let (table, mut placement) = (Table::load(volume, outside)?, Placement::default());
         placement.in_use = table.garbage().map(|it| it.0.grain().blocks()).sum();
         let mut owned = Vec::from_iter(table.of_forks());
         owned.sort_unstable_by_key(|&(.., start)| start);

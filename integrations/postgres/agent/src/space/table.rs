@@ -13,8 +13,11 @@ use onecopy_wire::ZERO_BLOCK;
 use super::list::{List, Use};
 use super::unit::{EXTENT, GROUP, Grain, Unit};
 use crate::attachment::STORAGE_TIMEOUT;
+use crate::instance::Outside;
 
 const READS_AT_ONCE: usize = 256;
+/// The lists of so many blocks, 1 TiB, are read before it is asked whether more follow.
+const SPAN: u64 = 2048 * GROUP;
 
 /// How often the volume is sure to have had each list written.
 #[derive(Clone, Default)]
@@ -38,11 +41,10 @@ pub struct Table {
 }
 
 impl Table {
-    pub fn load(volume: &EngineVolume) -> Result<Self> {
+    pub fn load(volume: &EngineVolume, outside: &Outside) -> Result<Self> {
         let (lists, groups, free, garbage, unsaved) = Default::default();
         let mut this = Self { volume: volume.clone(), lists, groups, free, garbage, unsaved };
-        // A group that is wholly free may look unwritten, and others may follow it.
-        for (block, list) in read_nonzero(volume, (0..volume.blocks()).step_by(GROUP as usize))? {
+        for (block, list) in read_lists_of_extents(volume, outside)? {
             while this.groups < block / GROUP {
                 this.add_group(List::unwritten());
             }
@@ -268,6 +270,26 @@ fn list_of_cells(extent: Unit) -> u64 {
 
 fn lost(block: u64) -> String {
     format!("it has lost block {block}, which says where some of its pages are")
+}
+
+/// Its time goes by the space in use. A listing of that would take longer, and reads of the rest too.
+fn read_lists_of_extents(
+    volume: &EngineVolume,
+    outside: &Outside,
+) -> Result<BTreeMap<u64, Vec<u8>>> {
+    let (mut lists, size) = (BTreeMap::new(), volume.blocks());
+    for start in (0..size).step_by(SPAN as usize) {
+        let end = size.min(start + SPAN);
+        let found = read_nonzero(volume, (start..end).step_by(GROUP as usize))?;
+        if found.is_empty() && end < size {
+            // A group that is wholly free may look unwritten, and others may follow it.
+            let later = outside.with_data(end..size)?.filter(|it| it.is_multiple_of(GROUP));
+            lists.extend(read_nonzero(volume, later)?);
+            break;
+        }
+        lists.extend(found);
+    }
+    Ok(lists)
 }
 
 /// Those of the blocks that are not all zeros.
