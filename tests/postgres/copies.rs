@@ -67,6 +67,29 @@ fn a_clone_becomes_a_separate_instance_with_a_new_identity() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
+fn a_separate_instance_drops_its_subscription_and_leaves_the_originals_slot() {
+    const PUBLISHER: u16 = FIRST + 2;
+    let site = Site::new("4GiB");
+    site.initdb(PUBLISHER, "shared_preload_libraries = ''\nwal_level = logical");
+    site.initdb(FIRST, "");
+    let [_publisher, original] = [PUBLISHER, FIRST].map(|port| Instance::start(&site, port));
+    let publish = |statements: &str| ok(&mut site.psql(PUBLISHER, "postgres", statements));
+    publish("CREATE PUBLICATION feed");
+    site.sh("createdb db");
+    site.sql(&format!(
+        "CREATE SUBSCRIPTION feed CONNECTION 'port={PUBLISHER} dbname=postgres' PUBLICATION feed"
+    ));
+    site.cluster.onecopy("snapshot create pg@now").ok();
+    // A slot that is in use would be dropped only at the original's next stop.
+    original.end(Signal::INT);
+    site.cluster.onecopy("volume clone pg@now restored").ok();
+    let _copy = start_copy(&site, "--separate");
+    ask_copy(&site, "DROP SUBSCRIPTION feed");
+    assert_eq!(publish("SELECT slot_name FROM pg_replication_slots"), "feed");
+}
+
+#[test]
+#[ignore = "needs PostgreSQL"]
 fn a_clone_becomes_a_standby_of_the_original() {
     let (site, _original) = original();
     site.cluster.onecopy("volume clone pg@now restored").ok();

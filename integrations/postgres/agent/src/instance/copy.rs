@@ -47,6 +47,10 @@ const NO_TARGET: [(&str, &str); 6] = [
     ("recovery_target_xid", ""),
     ("recovery_target_timeline", "latest"),
 ];
+/// `DROP SUBSCRIPTION` would drop the original's slot, and a worker would use that up. Only a prepared
+/// transaction can hold a lock, and it would for ever.
+const LEAVE_PUBLISHERS: &str = "BEGIN READ WRITE; SET LOCAL lock_timeout = 1000; \
+    UPDATE pg_catalog.pg_subscription SET subenabled = false, subslotname = NULL; COMMIT\n";
 /// Where a segment's first page has the system's identifier.
 const IDENTIFIER: u64 = 24;
 /// It is in the environment of the PostgreSQL that [`recover`] runs, and so of its agent.
@@ -199,13 +203,14 @@ impl Role {
 pub fn recover(head: &Head) -> Result<()> {
     // This host may have less memory than the original's.
     let mut options = vec!["--single", "--shared_buffers=128MB", "--huge_pages=off"];
+    options.push("--exit_on_error=on");
     let needed = head.recovery_options();
     // Its settings lie outside the directory, or include a file that this host has yet to get.
     if setting("port")?.is_none() {
         options.extend(["--config_file=/dev/null", "--shared_preload_libraries=onecopy"]);
         options.extend(needed.iter().map(String::as_str));
     }
-    let output = postgres(&options, &["template0"], &[(SEPARATING, "1")])?;
+    let output = postgres(&options, &["template0"], &[(SEPARATING, "1")], LEAVE_PUBLISHERS)?;
     let log = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "PostgreSQL could not recover the copy:\n{}", log.trim());
     Ok(())

@@ -2,7 +2,7 @@
 
 use std::env;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{self, Write};
 use std::path::Path;
 use std::process::{Command, Output};
 
@@ -45,11 +45,20 @@ pub fn point_at(cluster: &Path, file: &ClusterFile, name: &str) -> Result<()> {
 }
 
 /// Runs the PostgreSQL beside this program in the working directory, whichever the settings name.
-pub fn postgres(arguments: &[&str], last: &[&str], variables: &[(&str, &str)]) -> Result<Output> {
+/// The input must fit a pipe.
+pub fn postgres(
+    arguments: &[&str],
+    last: &[&str],
+    variables: &[(&str, &str)],
+    input: &str,
+) -> Result<Output> {
+    let (stdin, mut writer) = io::pipe()?;
+    writer.write_all(input.as_bytes())?;
+    drop(writer);
     let postgres = env::current_exe()?.with_file_name("postgres");
     let directory = format!("--data_directory={}", env::current_dir()?.display());
     let mut command = Command::new(&postgres);
-    command.args(arguments).args(["-D", ".", &directory]).args(last);
+    command.args(arguments).args(["-D", ".", &directory]).args(last).stdin(stdin);
     let output = command.envs(variables.iter().copied()).output();
     output.with_context(|| format!("cannot run {postgres:?}"))
 }
@@ -78,7 +87,7 @@ fn included(line: &str) -> Option<&str> {
 
 /// Asks PostgreSQL about the working directory.
 pub fn setting(name: &str) -> Result<Option<String>> {
-    let output = postgres(&["-C", name], &[], &[])?;
+    let output = postgres(&["-C", name], &[], &[], "")?;
     Ok(output.status.success().then(|| String::from_utf8_lossy(&output.stdout).trim().into()))
 }
 
