@@ -81,6 +81,9 @@ fn a_rollback_passes_that_of_a_failover_and_a_separate_copy_uses_none_up() {
 fn a_rollback_passes_one_that_the_instance_has_only_followed() {
     let (site, postgres) = primary();
     let _standby = standby(&site, false);
+    // A clean stop sends its last checkpoint only to a standby that has connected.
+    let streaming = "SELECT count(*) FROM pg_stat_replication WHERE state = 'streaming'";
+    eventually("the standby streams", || site.sql(streaming) == "1");
     postgres.end(Signal::INT);
     assert_eq!(promote(&site), "2");
     ok(&mut site.psql(SECOND, "db", "CHECKPOINT"));
