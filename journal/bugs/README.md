@@ -17,13 +17,10 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 1050 | An SQLite program sets a trace inside a transaction, or just before it asks for the time. A write to a temporary full-text table or R*Tree then fails, and the process freezes for 3 s. It can then read [an old schema or old rows](1050-a-left-over-first-page.md#what-is-left-and-why-no-refusal-works). So can one whose SQLite has no profiler. | Set a trace as the database opens. |
 | 1201 | An old client of an exclusive NBD gateway is behind a relay. Or the gateway has lost its note, and the volume was deleted and made again. That client may [overwrite another host's blocks](1201-a-new-container-had-no-note.md#what-an-independent-test-found). | Use no relay. End a volume's clients before you delete it. |
 | 127 | A mirror takes over, answers a read, and is lost before its term has begun. After `declare-lost --accept-data-loss`, [a write that it had dropped appears](127-a-merge-revives-dropped-writes.md). | Check the databases afterwards. |
-| 3603 | After an accepted loss, a clone may show the original's later blocks. | Check or replace the clones after an accepted loss. |
-| 3602 | A passing read fault of both disks can cost a snapshot a block. | Export the snapshots that matter. |
-| 4104 | Without a `restore_command`, PostgreSQL can still use a timeline twice, as after a crash in its first start after a rollback. Its archive then stops, and an old standby can confirm commits that it lacks. | Set that command, and make the standbys of an abandoned history anew. |
-| 4103 | The first `rebuild` after an upgrade from 0.6.0 makes logical slots invalid, if the volume was ever rolled back or promoted. | Start the instance once in its old directory first. |
-| 4081 | On servers of 0.6.0, a write that was under way can land after a rollback. | Upgrade the servers before a rollback. |
+| 3603 | After an accepted loss, a clone may show the original's later blocks if an old `blocks` file was put back without its directory. | Put whole directories back, or check the clones afterwards. |
+| 4106 | Without a `restore_command`, a PostgreSQL copy in another cluster, or a standby on files, can begin a timeline that the original has used, as with stock PostgreSQL. An archive of both then stops, and an old standby can confirm commits that it lacks. | Set that command, and make the standbys of an abandoned history anew. |
+| 4081 | On servers of 0.6.0, a write that was under way can land after a rollback. | Upgrade and finalize before a rollback. |
 | 4082 | A paused library of 0.6.0 can miss a rollback if its servers restart too, and then destroy later writes. | Stop or upgrade every older library before a rollback. |
-| 3102 | Before the finalize, a lone disk with data of 0.4.0 can acknowledge a spoiled write. | Finalize the upgrade, and restart the servers. |
 
 ## Security
 
@@ -94,7 +91,6 @@ No answer is wrong.
 | 2907 | An old snapshot's export, or a replica's empty round (3016), costs more with every other snapshot. | Keep few snapshots. |
 | 3104 | A restore without a dead server makes every snapshot doubtful. | Take new ones. |
 | 4046 | For a clone's undecided write, `recover` does not offer what the block inherited. | Do not give such a block `--zeros` unless it was empty. |
-| 4025 | PostgreSQL's start takes 15 s for each PiB of its volume, used or not. | Keep the volume under 100 TiB. |
 | 3305, 3512 | `audit` reports damage after a plain crash, and a timeout can be called a refusal. | Try again. |
 
 ## Seen, but with no test yet
@@ -107,9 +103,8 @@ No answer is wrong.
 - **By reading,** these fixes leave a rest. [2603](2603-nbd-map-deadlocks-after-a-growth.md): an outage that begins inside the resize can still hang the device. [3508](3508-a-gap-outlasted-its-cause.md): a gap in the segment where recovery starts needs a restart.
   [4040](4040-a-loss-made-zeros-of-a-flattened-clone.md): a clone that was flattened before version 8 can still read as zeros after an accepted loss. [4044](4044-a-fold-without-a-mirror-cost-a-clone.md) protects only snapshots that a clone reads through.
   [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
-- **[3511](3511-a-salvage-gave-up-an-absent-servers-block.md).** A salvage says that an absent server may have a block, but its image and its JSON mark that block as lost.
-- **4120.** After both copies of a page of its journal are lost, [a sound disk can turn suspect](4120-reused-slots-make-a-disk-suspect.md) until `clear-suspect`.
-- **310 also shows under 300 nodes** if the host withholds a quarter of its time or more. There `all_servers_restart_under_a_crowd.py` failed its set-up in 4 runs of 4, and in 1 of 1 before the fixes of 0.7.0. So it is an expected failure again, and CI no longer demands it.
+- **[3602](3602-a-passing-read-fault-costs-a-snapshot-a-block.md).** A passing error of the only disk that has a block's bytes can still cost a snapshot that block.
+- **310 also shows under 300 nodes** if the host withholds a quarter of its time or more. There `all_servers_restart_under_a_crowd.py` failed its set-up in 4 runs of 4, and in 1 of 1 before the fixes of 0.7.0. So it is an expected failure again. CI only demands that no answer is wrong and no process dies.
 - **Under overload, once each:** the case of 893 could not read a full disk within 3 s, and a coordinator that was restarted in an upgrade did not vote within a minute.
 - **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It may be 3303.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
