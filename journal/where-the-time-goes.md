@@ -146,3 +146,16 @@ On a network with a round trip of 50 µs that would be most of the wait, and we 
 2. **The links.** Even at 0.9 packets they end at 470,000 reads a second, with 480 MB a second at each node. Only more nodes passed that.
 3. **Reads behind writes.** Flat out they are 13 to 15% of the reads and 20 to 33% of the wait, as a write takes twice a read's time or more.
 4. **A starved server** makes the tail, and is put out only once its link has failed. Judging it sooner would bring failovers under load.
+
+## Before and after one lane a server
+
+The question is that of [few lanes lead](few-lanes-lead.md). After the change it is whether the defaults now carry 500,000 reads a second and twice 0.6.0's, and 80% of that through a fault.
+
+### Method of both
+
+There are 51 machines of the kind above: 12 nodes of 8 cores, 36 servers of 4 and 3 coordinators of 2. None was chosen or replaced. The builds are `quick` ones.
+Each run has a new cluster from `init --ram 52MiB`, encrypted and on real disks. Every machine recorded `/proc/stat`, its process's times and its link's and disk's counters each second.
+
+```sh
+onecopy bench --workload larkspur --seed 1 --size 8GiB --depth 1024 --warmup 5s --duration 6s --nodes 12 --listen 0.0.0.0:8500 --json
+```
