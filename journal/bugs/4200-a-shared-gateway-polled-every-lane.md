@@ -9,7 +9,7 @@ and each counted as awaited by a call when dials took turns. It also left its hi
 
 **Fix.** Once every primary has answered, a sharer tells one at a time. That is enough, as a gateway that wants to attach asks them all, and each remembers a sharer for 3 s. Only a node that wants an attachment holds its hints back.
 
-**Test.** `attachments::a_sharer_tells_one_primary_at_a_time_and_is_still_met` and `read_ahead::a_sharer_has_its_blocks_staged`, in the simulator.
+**Test.** `attachments::a_sharer_tells_one_primary_at_a_time_and_is_still_met` and `read_ahead::a_sharer_has_its_blocks_staged`, in the simulator. With eight servers it sent 760 messages in 10 s, and may now send 110.
 
 **What failed.** It was not why that test failed. See [chaos on too few cores](../chaos-on-too-few-cores.md).
 
