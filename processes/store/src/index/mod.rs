@@ -30,15 +30,45 @@ pub struct Index {
     shards: BTreeMap<ShardId, ShardIndex>,
     volumes: BTreeSet<VolumeId>,
     has_dropped: bool,
+    /// Of all shards, as each commit needs them.
+    counts: Counts,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Counts {
+    stripes: usize,
+    blocks: usize,
+}
+
+impl Counts {
+    fn of(shard: &ShardIndex) -> Self {
+        Self { stripes: shard.leaves.len(), blocks: shard.leaves.block_count }
+    }
+
+    fn replace(&mut self, old: Self, new: Self) {
+        self.stripes = self.stripes + new.stripes - old.stripes;
+        self.blocks = self.blocks + new.blocks - old.blocks;
+    }
+
+    /// Follows a change of one of the shards that it counts.
+    fn follow<T>(
+        &mut self,
+        shard: &mut ShardIndex,
+        change: impl FnOnce(&mut ShardIndex) -> T,
+    ) -> T {
+        let (old, result) = (Self::of(shard), change(shard));
+        self.replace(old, Self::of(shard));
+        result
+    }
 }
 
 impl Index {
     pub fn stripe_count(&self) -> usize {
-        self.shards.values().map(|shard| shard.leaves.len()).sum()
+        self.counts.stripes
     }
 
     pub fn block_count(&self) -> usize {
-        self.shards.values().map(|shard| shard.leaves.block_count).sum()
+        self.counts.blocks
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {
@@ -58,13 +88,17 @@ impl Index {
         self.shards.append(&mut other.shards);
         self.volumes.append(&mut other.volumes);
         self.has_dropped |= other.has_dropped;
+        self.counts.replace(Counts::default(), other.counts);
     }
 
     /// Takes the chosen shards out.
     pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
         let shards = BTreeMap::from_iter(self.shards.extract_if(.., |&shard, _| is_chosen(shard)));
         let volumes = shards.values().flat_map(ShardIndex::volumes).collect();
-        Self { shards, volumes, has_dropped: self.has_dropped }
+        let mut counts = Counts::default();
+        shards.values().for_each(|shard| counts.replace(Counts::default(), Counts::of(shard)));
+        self.counts.replace(counts, Counts::default());
+        Self { shards, volumes, has_dropped: self.has_dropped, counts }
     }
 
     /// The slots of all blocks, in no order, with those that are still to be reaped.
@@ -89,7 +123,7 @@ impl Index {
 
     /// Exchanges `places` with those of the blocks from `first` on, which lie in one stripe.
     pub fn swap(&mut self, shard: ShardId, first: BlockAddr, places: &mut [Place]) {
-        if self.shards.entry(shard).or_default().swap(first, places) {
+        if self.counts.follow(self.shards.entry(shard).or_default(), |it| it.swap(first, places)) {
             self.volumes.insert(first.volume());
         }
     }
@@ -153,7 +187,8 @@ impl Index {
 
     /// Removes one stripe of a dropped volume.
     pub fn reap(&mut self) -> Option<[Place; STRIPE]> {
-        let stripe = self.shards.values_mut().find_map(ShardIndex::reap);
+        let stripe =
+            self.shards.values_mut().find_map(|it| self.counts.follow(it, ShardIndex::reap));
         self.has_dropped = stripe.is_some();
         stripe
     }
@@ -202,6 +237,30 @@ mod tests {
     fn a_stripe_of_discards_takes_little_memory() {
         let (alone, together) = (cost_of_a_discard(STRIPE_BLOCKS), cost_of_a_discard(1));
         assert!(alone < 32.0 && together < 4.0, "{alone} and {together} bytes");
+    }
+
+    #[test]
+    fn the_totals_follow_every_change_of_the_shards() {
+        let check = |index: &Index| {
+            let counts = || index.shards.values().map(Counts::of);
+            assert_eq!(index.stripe_count(), counts().map(|it| it.stripes).sum::<usize>());
+            assert_eq!(index.block_count(), counts().map(|it| it.blocks).sum::<usize>());
+        };
+        let mut index = Index::default();
+        for number in 0..200 {
+            let addr = BlockAddr::new(VolumeId(1 + number % 2), u64::from(number % 90) * 5);
+            let place = Place::sound(Version(u64::from(number) + 1), Body::Empty);
+            index.replace(ShardId(number % 3), addr, place);
+        }
+        let part = index.extract(|shard| shard == ShardId(1));
+        [&index, &part].into_iter().for_each(check);
+        index.absorb(part);
+        assert_eq!(index.block_count(), 90);
+        index.drop_volume(VolumeId(1));
+        while index.reap().is_some() {
+            check(&index);
+        }
+        assert_eq!(index.block_count(), 45);
     }
 
     // A known issue: a discard's version must outlast any disk that may come back.

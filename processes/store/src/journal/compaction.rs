@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use onecopy_server_rules::disk::ShardState;
 use onecopy_wire::receipts::Receipts;
 use onecopy_wire::{ShardId, Time};
 
@@ -13,7 +14,7 @@ use super::stand_in::{Replay, StandIn, Step};
 use super::{GROUP_ENTRY_BYTES, Journal};
 use crate::catalog::{Catalog, Facts};
 use crate::format::{Entry, Position};
-use crate::index::Cursor;
+use crate::index::{Cursor, Index};
 use crate::space::Space;
 
 /// A shorter journal is not worth a compaction.
@@ -42,16 +43,17 @@ pub struct RepeatBytes {
     receipts: u64,
 }
 
-pub fn bytes_to_repeat(Catalog { index, states, .. }: &Catalog) -> RepeatBytes {
-    let receipts = states.values().map(|it| &it.receipts);
+/// `receipts` is the catalog's [`receipt_bytes`], which a lane follows so that no commit walks its shards.
+pub fn bytes_to_repeat(index: &Index, receipts: u64) -> RepeatBytes {
+    let (stripes, blocks) = (index.stripe_count() as u64, index.block_count() as u64);
+    RepeatBytes { index: stripes * STRIPE_BYTES + blocks * BLOCK_BYTES, receipts }
+}
+
+pub fn receipt_bytes<'a>(states: impl IntoIterator<Item = &'a ShardState>) -> u64 {
     let bytes = |it: &Receipts| {
         it.parts().0.len() as u64 * WRITER_BYTES + it.count() as u64 * RECEIPT_BYTES
     };
-    RepeatBytes {
-        index: index.stripe_count() as u64 * STRIPE_BYTES
-            + index.block_count() as u64 * BLOCK_BYTES,
-        receipts: receipts.map(bytes).sum(),
-    }
+    states.into_iter().map(|it| bytes(&it.receipts)).sum()
 }
 
 #[derive(Clone, Copy, Default)]

@@ -10,6 +10,7 @@ use crate::catalog::torn_entry;
 use crate::fault::Fault;
 use crate::format::{Body, Entry, Location, Place, Sum, head_slots};
 use crate::index::Cursor;
+use crate::journal::receipt_bytes;
 use crate::reads::{Owner, Request};
 
 /// How a block shows in a listing, if it does.
@@ -31,9 +32,11 @@ impl Store {
 
     pub(crate) fn stage(&mut self, shard: ShardId, record: &Record<'_>) -> RecordId {
         let state = self.catalog.states.entry(shard).or_default();
+        self.receipt_bytes -= receipt_bytes([&*state]);
         let replaces_receipts = matches!(record, Record::State { receipts: Some(_), .. });
         let earlier = replaces_receipts.then(|| std::mem::take(&mut state.receipts));
         state.note(record);
+        self.receipt_bytes += receipt_bytes([&*state]);
         let (addr, version, id, content) = match *record {
             Record::Write { addr, version, id, content } => (addr, version, Some(id), content),
             Record::Copy { addr, version, content } => (addr, version, None, content),

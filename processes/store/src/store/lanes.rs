@@ -14,7 +14,7 @@ use crate::buffers::Buffers;
 use crate::catalog::Catalog;
 use crate::error::{StoreError, Unusable};
 use crate::fault;
-use crate::journal::bytes_to_repeat;
+use crate::journal::{bytes_to_repeat, receipt_bytes};
 use crate::reads::{Loader, Reads, SlowTier};
 use crate::shared::Shared;
 use crate::workers::Workers;
@@ -26,8 +26,10 @@ impl Store {
         catalog: Catalog,
     ) -> io::Result<Self> {
         let (lane, wakeup) = shared.add_lane(catalog.shards())?;
+        let receipt_bytes = receipt_bytes(catalog.states.values());
+        let bytes = bytes_to_repeat(&catalog.index, receipt_bytes);
         let needs_rereading = shared.with(|state| {
-            state.compaction.note_catalog(lane, bytes_to_repeat(&catalog), &mut state.space);
+            state.compaction.note_catalog(lane, bytes, &mut state.space);
             state.facts.needs_rereading
         });
         let loader = Loader::new(shared.clone(), workers.clone(), wakeup.bell.clone());
@@ -36,6 +38,7 @@ impl Store {
             wakeup,
             slots: Slots::of(&catalog),
             catalog,
+            receipt_bytes,
             buffers: Buffers::default(),
             taken_in: None,
             read_backs: Default::default(),
@@ -77,7 +80,8 @@ impl Store {
         for lane in 1..count {
             let catalog = self.catalog.extract(|shard| lane_of(shard) == lane);
             catalog.aside.slots().for_each(|slot| self.slots.hand_over(slot));
-            let left = bytes_to_repeat(&self.catalog);
+            self.receipt_bytes -= receipt_bytes(catalog.states.values());
+            let left = bytes_to_repeat(&self.catalog.index, self.receipt_bytes);
             self.shared.with(|state| state.compaction.note_catalog(0, left, &mut state.space));
             let shared = (self.shared.clone(), self.workers.clone());
             let store = Self::new_lane(shared, self.reads.slow_tier.clone(), catalog);

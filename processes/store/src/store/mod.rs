@@ -87,6 +87,8 @@ pub struct Store {
     lane: usize,
     wakeup: Arc<Wakeup>,
     catalog: Catalog,
+    /// What repeating the receipts of that takes.
+    receipt_bytes: u64,
     slots: Slots,
     buffers: Buffers,
     /// The block that is about to be staged.
