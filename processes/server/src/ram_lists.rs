@@ -29,15 +29,23 @@ impl RamLists {
         let (unwritten, lists) = mpsc::sync_channel::<(_, Weak<_>, _)>(MAX_UNWRITTEN);
         let locked = Arc::downgrade(directories);
         thread::Builder::new().name("ram-lists".into()).spawn(move || {
-            for (shard, list, may_grow) in lists {
-                if let Some((directories, list)) = locked.upgrade().zip(list.upgrade())
-                    && directories.check().is_ok()
-                    && let Err(error) =
-                        write(&path_of(directories.data.path(), shard), &list, may_grow)
-                {
-                    tracing::debug!(
-                        "cannot save the list of shard {shard}'s blocks in RAM: {error}"
-                    );
+            for first in &lists {
+                // A lap's lists come together, and one look at the directories does for them all.
+                let lap = [first].into_iter().chain(lists.try_iter().take(MAX_UNWRITTEN));
+                let Some(directories) = locked.upgrade().filter(|it| it.check().is_ok()) else {
+                    continue;
+                };
+                for (shard, list, may_grow) in lap {
+                    if let Some(list) = list.upgrade()
+                        && let Err(error) =
+                            write(&path_of(directories.data.path(), shard), &list, may_grow)
+                    {
+                        tracing::debug!(
+                            "cannot save the list of shard {shard}'s blocks in RAM: {error}"
+                        );
+                    }
+                    // A lane that shares the core would otherwise wait for the whole lap.
+                    thread::yield_now();
                 }
             }
         })?;
