@@ -115,6 +115,11 @@ impl Sim {
         self.world.machine(host).sent
     }
 
+    /// How often a server has looked a shard's state up on its disk.
+    pub fn states_read(&self, server: usize) -> u64 {
+        self.servers[server].disk.states_read.get()
+    }
+
     /// Asks a server as a tool would. `None` if it is not running.
     pub fn ask(&mut self, server: usize, query: &Query) -> Option<Answer> {
         self.servers[server].ask(&mut self.world, query)

@@ -116,7 +116,7 @@ impl Server {
                 cx.host.beat_all_now();
             }
             for id in waiting {
-                shards.by_id.get_mut(&id).into_iter().for_each(|shard| shard.on_durable(cx));
+                shards.by_id.get_routinely(&id).into_iter().for_each(|it| it.on_durable(cx));
             }
         });
     }
@@ -159,7 +159,7 @@ impl Server {
             shards.plan_background(cx);
             shards.pace_census(cx);
             shards.close_silent_holders(cx);
-            cx.forget_severed();
+            shards.forget_severed(cx);
             shards.forget_departed_nodes(cx);
             shards.deal_credits(cx);
             shards.show_hottest(cx);
@@ -225,7 +225,7 @@ impl Server {
                 shards.wake_unless_calm(cx);
                 // A partner must hear of a new entry before any message that rests on it.
                 shards.send_due_beats(cx);
-                shards.by_id.for_each_active(|shard| proposals.extend(shard.review(cx)));
+                shards.by_id.for_each_unsteady(|shard| proposals.extend(shard.review(cx)));
             } else {
                 for id in named {
                     proposals.extend(shards.by_id.get_mut(&id).and_then(|it| it.review(cx)));

@@ -58,6 +58,8 @@ pub struct SimDisk {
     /// What a power cut would leave at the least.
     pub durable: Image,
     pub full: bool,
+    /// How often a shard's state has been looked up, as each review of a primary does.
+    pub states_read: std::cell::Cell<u64>,
     pub lacks_barriers: bool,
     pub keeps_barriers: bool,
     pub may_hold_snapshots: bool,

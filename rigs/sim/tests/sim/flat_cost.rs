@@ -1,4 +1,6 @@
-//! What idle nodes send and keep, and what many shards cost a failover.
+//! What idle nodes send and keep, and what many shards cost a lane and a failover.
+
+use std::time::Duration;
 
 use onecopy_sim::Fault::{Crash, Deafen, Freeze, PowerCut};
 use onecopy_sim::{Config, Host, Op, Sim, Verdict, ms};
@@ -117,4 +119,24 @@ fn quiescent_shards_all_fail_over_as_soon_as_one_would() {
         let (one, many) = (time(1, fault), time(128, fault));
         assert!(many < one + ms(200), "{fault:?}: {one:?} and {many:?}");
     }
+}
+
+/// Each tick and each heartbeat would otherwise review them all: over 40 times a second.
+#[test]
+fn shards_that_only_serve_reads_are_reviewed_once_a_second() {
+    const SHARDS: u64 = 32;
+    let homes = vec![[ServerId(0), ServerId(1)]; SHARDS as usize];
+    let mut config = Config { homes, volume_blocks: 1 << 16, ..config() };
+    config.server.scrub_period = Duration::ZERO;
+    let mut sim = Sim::healthy(config).unwrap();
+    sim.run_for(ms(3000)).unwrap();
+    let (before, began) = (sim.states_read(0), sim.now());
+    while sim.now() - began < ms(1000) {
+        for stripe in 0..2 * SHARDS {
+            sim.perform(0, block(16 * stripe), Op::Scan).unwrap();
+        }
+    }
+    let for_each = (sim.states_read(0) - before) / SHARDS;
+    assert!(for_each <= 10, "{for_each} look-ups for each shard");
+    sim.finish().unwrap();
 }

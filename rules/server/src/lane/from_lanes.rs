@@ -37,7 +37,7 @@ impl Shards {
                 .collect(),
             disk: host.health.disk().health(),
             rereading: host.rereading.progress(),
-            is_catching_up: self.by_id.active().any(|shard| shard.is_catching_up(cx)),
+            is_catching_up: self.by_id.unsteady().any(|shard| shard.is_catching_up(cx)),
             loads: host.admission.loads(),
             ceiling_use: host.pacer.ceiling_use(cx.now),
             hot_block: host.ram.hottest.shown(),

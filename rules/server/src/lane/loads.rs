@@ -42,7 +42,9 @@ impl Shards {
                 shard.on_supply(cx, to, (addr, version), supply);
             }
         }
-        let Some(shard) = self.by_id.get_mut(&id) else { return };
+        let is_routine =
+            matches!(purpose, Purpose::Read | Purpose::Reload) && loaded.content().is_some();
+        let Some(shard) = self.by_id.get_for(&id, is_routine) else { return };
         if let (Purpose::Unmirrored { .. }, Role::Primary(primary)) = (purpose, &mut shard.role) {
             primary.log.note_unmirrored_read((addr, version), loaded.content().is_some());
             cx.host.review_due = true;
@@ -78,8 +80,8 @@ impl Shards {
 
     pub(crate) fn tend_repairs(&mut self, cx: &mut Cx<'_>) {
         cx.count_own_failures();
-        cx.host.work.searches = self.by_id.active().map(|it| it.repairs.open_searches()).sum();
-        self.by_id.for_each_active(|shard| {
+        cx.host.work.searches = self.by_id.unsteady().map(|it| it.repairs.open_searches()).sum();
+        self.by_id.for_each_unsteady(|shard| {
             shard.repairs.expire(cx, &shard.entry);
             shard.walk_damaged(cx);
         });

@@ -73,11 +73,9 @@ impl Shards {
     }
 
     pub fn tick_primaries(&mut self, cx: &mut Cx<'_>) {
-        self.by_id.for_each_active(|shard| {
-            let entry = shard.entry;
-            if let Some(primary) = shard.primary_mut() {
-                primary.tick(cx);
-                primary.tell_floor(cx, &entry);
+        self.by_id.for_each_active(|shard, steady_on| {
+            if let Role::Primary(primary) = &mut shard.role {
+                primary.tick(cx, &shard.entry, steady_on.is_some());
             }
         });
         cx.host.ram_walk.advance(&cx.host.ram);
@@ -94,8 +92,9 @@ impl Shards {
         self.sharding.shard_of(addr)
     }
 
+    /// For a step of a read or a write of the block, which is routine.
     pub fn of(&mut self, addr: BlockAddr) -> Option<&mut Shard> {
-        self.by_id.get_mut(&self.id_of(addr))
+        self.by_id.get_routinely(&self.id_of(addr))
     }
 
     pub fn primary_of(&mut self, addr: BlockAddr) -> Option<&mut Primary> {
@@ -129,7 +128,9 @@ impl Shards {
 
     pub fn adopt(&mut self, cx: &mut Cx<'_>, heard: ShardEntry) {
         let Some(known) = self.entries.get_mut(heard.shard.0 as usize) else { return };
-        if let Some(shard) = self.by_id.get_mut(&heard.shard) {
+        // Within a revision only the floor moves, which the shard looks at here.
+        let is_routine = heard.revision == known.revision;
+        if let Some(shard) = self.by_id.get_for(&heard.shard, is_routine) {
             shard.adopt(cx, heard);
             *known = shard.entry;
             if !known.involves(cx.host.me.server) {

@@ -44,8 +44,10 @@ impl Shards {
         self.count_transfers(cx);
         self.count_cleared(cx);
         let mut totals = [0; Task::ALL.len()];
-        self.by_id.for_each_active(|shard| {
-            for task in Task::ALL {
+        self.by_id.for_each_active(|shard, steady_on| {
+            let may_have =
+                |task: &Task| steady_on.is_none() || !matches!(task, Task::Resync | Task::Check);
+            for task in Task::ALL.into_iter().filter(may_have) {
                 let left = shard.work_left(cx, task);
                 totals[task as usize] += left;
                 if left > 0 {
@@ -94,7 +96,7 @@ impl Shards {
         let mut unused = std::mem::take(&mut pacer.links);
         unused.values_mut().for_each(|link| (link.open, link.resyncs) = (0, 0));
         pacer.senders.clear();
-        for shard in self.by_id.active() {
+        for shard in self.by_id.unsteady() {
             let id = shard.entry.shard;
             for (to, open) in shard.primary().into_iter().flat_map(|it| it.log.transfers()) {
                 let peer = lanes.locate(to, id);

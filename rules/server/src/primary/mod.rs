@@ -16,11 +16,11 @@ mod requests;
 mod snapshots;
 mod writes;
 
-use onecopy_wire::inspect::Duty;
+use onecopy_wire::inspect::{Damage, Duty};
 use onecopy_wire::map::{Change, ShardEntry};
 use onecopy_wire::peer::{ReportedRole, ToMirror};
 use onecopy_wire::session::Reply;
-use onecopy_wire::{BlockAddr, ShardId, Time};
+use onecopy_wire::{BlockAddr, ShardId, Time, Version};
 
 use self::directory::Directory;
 pub use self::directory::{Contention, Readership};
@@ -42,6 +42,8 @@ pub(super) struct Primary {
     /// When this server began to lead, in this term or in those just before it.
     pub began: Time,
     pub log: Log,
+    /// How far that had committed when the last tick was over.
+    ticked_at: Version,
     pub directory: Directory,
     writes: Writes,
     snapshots: Snapshots,
@@ -66,6 +68,7 @@ impl Primary {
             shard: entry.shard,
             began: cx.now,
             log,
+            ticked_at: Version::ZERO,
             directory,
             writes,
             snapshots,
@@ -92,28 +95,55 @@ impl Primary {
         }
     }
 
-    /// Whether it serves under a standing lease, and has nothing for a tick or a review to do.
-    pub fn is_settled(&self, cx: &Cx<'_>) -> bool {
-        self.log.is_settled(cx)
+    /// Whether it serves beside a mirror, and has nothing for a review to do.
+    pub fn is_steady(&self, cx: &Cx<'_>) -> bool {
+        self.log.is_steady(cx) && self.hand_over.is_idle()
+    }
+
+    /// Whether a routine event has left a steady one behind, or with a block that was written as lost.
+    pub fn has_come_to_harm(&self, cx: &Cx<'_>) -> bool {
+        !self.log.is_open()
+            || self.log.committed() != self.ticked_at
+                && cx.disk.damage(self.shard) != Damage::default()
+    }
+
+    /// Whether a steady one serves under a standing lease, and has nothing for a tick to do.
+    pub fn is_idle(&self, cx: &Cx<'_>) -> bool {
+        self.log.is_idle(cx.now)
             && self.directory.is_settled()
             && self.writes.is_settled()
             && self.snapshots.is_settled()
-            && self.hand_over.is_idle()
+            && self.log.has_standing_lease(cx)
     }
 
-    pub fn tick(&mut self, cx: &mut Cx<'_>) {
-        self.log.tick(cx);
-        for node in self.directory.expire_sessions(cx) {
-            self.end_session(cx, node);
+    /// If it `is_steady`, its log and its sessions are looked at only if they have work.
+    pub fn tick(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry, is_steady: bool) {
+        let has_log_work = !is_steady
+            || self.log.committed() != self.ticked_at
+            || !self.log.is_idle(cx.now)
+            || self.log.floor_for_map().is_some();
+        if has_log_work {
+            self.log.tick(cx);
+        }
+        if !is_steady || self.directory.may_expire_session(cx.now) {
+            for node in self.directory.expire_sessions(cx) {
+                self.end_session(cx, node);
+            }
         }
         self.tick_writes(cx);
         self.snapshots.expire_holds(cx.now);
         self.directory.sweep(cx.now);
-        self.commit_safe(cx);
-        self.log.advance_resyncs(cx);
+        if has_log_work {
+            self.commit_safe(cx);
+            self.log.advance_resyncs(cx);
+        }
         self.send_warm_list(cx);
         if self.log.may_cache(cx.now) {
             cx.resume(self.shard);
+        }
+        if has_log_work {
+            self.tell_floor(cx, entry);
+            self.ticked_at = self.log.committed();
         }
     }
 

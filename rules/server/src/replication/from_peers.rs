@@ -1,7 +1,7 @@
 //! Takes what partners say to the shard that it concerns.
 
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::peer::{MergeStep, PeerMessage, ToMirror};
+use onecopy_wire::peer::{MergeStep, PeerMessage, Record, ToMirror, ToPrimary};
 use onecopy_wire::{Member, ShardId};
 
 use crate::lane::host::Cx;
@@ -60,8 +60,15 @@ impl Shards {
                 if let ToMirror::SyncBegin { entry, .. } = message {
                     self.adopt(cx, entry);
                 }
-                if let Some(shard) = self.by_id.get_mut(&shard) {
-                    shard.on_primary_message(cx, sender, term, message);
+                let is_routine = matches!(
+                    message,
+                    ToMirror::Append { record: Record::Write { .. }, .. } | ToMirror::Sealed(_)
+                );
+                let Some(it) = self.by_id.get_for(&shard, is_routine) else { return };
+                it.on_primary_message(cx, sender, term, message);
+                // A review asks again for a write that found no room.
+                if matches!(&it.role, Role::Mirror(mirror) if !mirror.is_settled()) {
+                    self.by_id.get_mut(&shard);
                 }
             }
             PeerMessage::Merge(shard, revision, step) => {
@@ -78,7 +85,9 @@ impl Shards {
                 }
             }
             PeerMessage::ToPrimary(shard, term, message) => {
-                if let Some(it) = self.by_id.get_mut(&shard).and_then(|it| it.led(sender, term)) {
+                let is_routine = matches!(message, ToPrimary::Durable(_) | ToPrimary::Flushed(_));
+                let shard = self.by_id.get_for(&shard, is_routine);
+                if let Some(it) = shard.and_then(|it| it.led(sender, term)) {
                     it.on_mirror_message(cx, sender, message);
                 }
             }

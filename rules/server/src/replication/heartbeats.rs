@@ -5,8 +5,9 @@
 
 use onecopy_map_rules::witness::FIRST_WITH_GATHERERS;
 use onecopy_protocol::health::{HEARTBEAT, LATE, SUSPECT};
+use onecopy_wire::inspect::Damage;
 use onecopy_wire::lanes::ServerLane;
-use onecopy_wire::peer::{Beat, Leased, PeerMessage, ShardBeat};
+use onecopy_wire::peer::{Beat, Leased, PeerMessage, ReportedRole, ShardBeat};
 use onecopy_wire::version::Since;
 use onecopy_wire::{Bytes, Member, ShardId, Term, ZERO_BLOCK};
 use rustc_hash::FxHashMap;
@@ -30,20 +31,20 @@ impl StandingLeases {
 }
 
 impl Shard {
-    /// What a heartbeat would say of it, if it is settled.
-    pub(crate) fn settled_part(&self, cx: &Cx<'_>) -> Option<ShardBeat> {
-        Some(self.part(cx)).filter(|part| self.is_settled(cx, part.damage))
-    }
-
-    fn part(&self, cx: &Cx<'_>) -> ShardBeat {
-        let (entry, reported_role) = (self.entry, self.reported_role(cx));
-        ShardBeat { entry, reported_role, damage: cx.disk.damage(entry.shard) }
+    /// Whether its partner has its present entry and role, and has heard that it is settled.
+    pub(crate) fn is_told(&self, cx: &Cx<'_>) -> bool {
+        let told = self.told.as_ref();
+        told.is_some_and(|it| it.reported_role == self.reported_role(cx) && it.entry == self.entry)
     }
 
     /// One that is not settled is in every heartbeat, as its partner may not yet have a use for it.
-    fn take_news(&mut self, cx: &Cx<'_>) -> Option<ShardBeat> {
-        let part = self.part(cx);
-        let told = self.is_settled(cx, part.damage).then_some(part);
+    fn take_news(&mut self, cx: &Cx<'_>, is_steady: bool) -> Option<ShardBeat> {
+        let (entry, reported_role) = (self.entry, self.reported_role(cx));
+        let part = ShardBeat { entry, reported_role, damage: cx.disk.damage(entry.shard) };
+        let is_settled = part.damage == Damage::default()
+            && self.is_idle(cx)
+            && (is_steady || self.is_steady(cx));
+        let told = is_settled.then_some(part);
         (std::mem::replace(&mut self.told, told) != told || told.is_none()).then_some(part)
     }
 }
@@ -70,12 +71,14 @@ impl Shards {
         let fit_to_lead = !disk_full
             && !is_leaving
             && cx.now - cx.host.started > SUSPECT
-            && !self.by_id.active().any(|shard| shard.is_catching_up(cx))
+            && !self.by_id.unsteady().any(|shard| shard.is_catching_up(cx))
             && !cx.host.siblings.fresh().any(|report| report.is_catching_up);
         let (mut shards, mut in_doubt) = (Vec::new(), Vec::new());
-        self.by_id.for_each_active(|shard| {
-            if shard.travels_to(cx, peer) {
-                shards.extend(shard.take_news(cx));
+        self.by_id.for_each_active(|shard, steady_on| {
+            if steady_on == Some(peer) {
+                shards.extend(shard.take_news(cx, true));
+            } else if steady_on.is_none() && shard.travels_to(cx, peer) {
+                shards.extend(shard.take_news(cx, false));
                 in_doubt.extend(shard.awaited_nominee(cx).map(|_| shard.entry.shard));
             }
         });
@@ -119,8 +122,13 @@ impl Shards {
         cx.host.review_due = true;
         for &part @ ShardBeat { entry, .. } in &beat.shards {
             self.adopt(cx, entry);
-            let is_given =
-                self.by_id.get_mut(&entry.shard).is_some_and(|it| it.on_beat(cx, sender, part));
+            let is_routine = part.damage == Damage::default()
+                && matches!(
+                    part.reported_role,
+                    ReportedRole::Leading { .. } | ReportedRole::Following
+                );
+            let listed = self.by_id.get_for(&entry.shard, is_routine);
+            let is_given = listed.is_some_and(|it| it.on_beat(cx, sender, part));
             let (term, shard) = (is_given.then_some(entry.term), entry.shard);
             let before =
                 if is_given { given.insert(shard, entry.term) } else { given.remove(&shard) };

@@ -91,6 +91,7 @@ impl Shards {
         }
         self.by_id.wake_all();
         for primary in self.primaries() {
+            primary.directory.doubt_sessions();
             primary.drop_turns_of(cx, conn);
             primary.drop_writes_of(cx, conn);
         }

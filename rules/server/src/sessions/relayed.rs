@@ -18,16 +18,16 @@ impl Shards {
             self.disconnect(cx, conn);
         }
     }
-}
 
-impl Cx<'_> {
     /// Call it at each tick.
-    pub(crate) fn forget_severed(&mut self) {
-        let nodes = &mut self.host.nodes;
+    pub(crate) fn forget_severed(&mut self, cx: &mut Cx<'_>) {
+        let nodes = &mut cx.host.nodes;
         for conn in std::mem::take(&mut nodes.severed) {
-            match nodes.last_heard_on(conn).is_some_and(|heard| self.now - heard < GONE) {
-                true => nodes.severed.push(conn),
-                false => nodes.disconnect(conn),
+            if nodes.last_heard_on(conn).is_some_and(|heard| cx.now - heard < GONE) {
+                nodes.severed.push(conn);
+            } else {
+                nodes.disconnect(conn);
+                self.primaries().for_each(|it| it.directory.doubt_sessions());
             }
         }
     }

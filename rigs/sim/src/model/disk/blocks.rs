@@ -113,6 +113,7 @@ impl DiskBlocks for SimDisk {
     }
 
     fn state(&self, shard: ShardId) -> &ShardState {
+        self.states_read.update(|count| count + 1);
         &self.visible.shard(shard).state
     }
 

@@ -46,6 +46,8 @@ pub(crate) struct Directory {
     sessions: FxHashMap<NodeId, Session>,
     /// As of the last tick, one is to end as soon as its lease does.
     has_doubtful_session: bool,
+    /// Until then no session is abandoned, and none has lost its connection.
+    sessions_due: Time,
     /// It grants nothing, so that every session can end.
     is_releasing: bool,
     holdings: Holdings,

@@ -90,13 +90,16 @@ impl Directory {
         if !self.is_within_allowance(cx, sender, addr, version) {
             return None;
         }
-        self.sessions.entry(sender.node).or_insert_with(|| Session {
-            id: cx.host.nodes.next_session(),
-            conn: sender.conn,
-            lane: sender.lane,
-            expires: Time::ZERO,
-            is_stalled: false,
-            is_ending: false,
+        self.sessions.entry(sender.node).or_insert_with(|| {
+            self.sessions_due = Time::ZERO;
+            Session {
+                id: cx.host.nodes.next_session(),
+                conn: sender.conn,
+                lane: sender.lane,
+                expires: Time::ZERO,
+                is_stalled: false,
+                is_ending: false,
+            }
         });
         let lease = self.renew(cx, log, sender)?;
         cx.make_way(addr);
@@ -187,12 +190,25 @@ impl Directory {
         }
     }
 
+    /// Call it when a connection has ended, whose sessions are to end as soon as their leases do.
+    pub fn doubt_sessions(&mut self) {
+        self.sessions_due = Time::ZERO;
+    }
+
+    /// Whether [`Self::expire_sessions`] may find anything, if only reads and writes have come since.
+    pub fn may_expire_session(&self, now: Time) -> bool {
+        self.has_doubtful_session
+            || now >= self.sessions_due
+            || self.transits.recalls().next().is_some()
+    }
+
     /// The nodes whose sessions are to end now. They have been told.
     pub fn expire_sessions(&mut self, cx: &mut Cx<'_>) -> Vec<NodeId> {
         let recalled: Vec<_> = self.recalled().collect();
         let mut expired = Vec::new();
-        self.has_doubtful_session = false;
+        (self.has_doubtful_session, self.sessions_due) = (false, Time::NEVER);
         for (&node, session) in &mut self.sessions {
+            self.sessions_due = self.sessions_due.min(session.expires + GRACE);
             let recalls = recalled.iter().filter(|&&(holder, ..)| holder == node);
             let oldest = recalls.map(|&(.., sent)| sent).min();
             session.is_stalled = oldest.is_some_and(|sent| cx.now - sent > RECALL_PATIENCE);

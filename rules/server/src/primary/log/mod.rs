@@ -226,14 +226,21 @@ impl Log {
         self.pending.push(write);
     }
 
-    /// Whether it has a mirror and a standing lease, and nothing for a tick or a review to do.
-    pub fn is_settled(&self, cx: &Cx<'_>) -> bool {
-        self.is_empty()
-            && self.may_cache(cx.now)
-            && self.unwitnessed().is_none()
+    /// Whether it has a mirror and a standing lease, and nothing for a review to do.
+    pub fn is_steady(&self, cx: &Cx<'_>) -> bool {
+        self.may_cache(cx.now)
             && matches!(&self.followers[..], [mirror] if mirror.is_settled())
-            && cx.host.partners.of(self.shard, self.partner).leases.held.get(&self.shard)
-                == Some(&self.term)
+            && self.has_standing_lease(cx)
+    }
+
+    pub fn has_standing_lease(&self, cx: &Cx<'_>) -> bool {
+        let held = &cx.host.partners.of(self.shard, self.partner).leases.held;
+        held.get(&self.shard) == Some(&self.term)
+    }
+
+    /// Whether it serves, and every write is committed and witnessed.
+    pub fn is_idle(&self, now: Time) -> bool {
+        self.is_empty() && self.may_cache(now) && self.unwitnessed().is_none()
     }
 
     pub fn tick(&mut self, cx: &mut Cx<'_>) {

@@ -18,7 +18,7 @@ use crate::primary::Primary;
 const STEP: u64 = Receipts::MAX_WRITERS as u64 / 5;
 
 impl Primary {
-    /// Call it at each tick.
+    /// Call it at each tick after a commit.
     pub fn tell_floor(&mut self, cx: &mut Cx<'_>, entry: &ShardEntry) {
         if let Some(floor) = self.floor_past(cx, self.writes.told_floor) {
             self.writes.told_floor = floor;

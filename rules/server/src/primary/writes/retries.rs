@@ -99,6 +99,9 @@ impl Primary {
 
     /// That stores the whole table again, so it waits until it frees much.
     fn drop_departed(&mut self, cx: &mut Cx<'_>) {
+        if self.writes.ages.departed.is_empty() {
+            return;
+        }
         let receipts = &cx.disk.state(self.shard).receipts;
         let left = self.writes.ages.departed.iter().filter_map(|it| receipts.parts().0.get(it));
         if receipts.count() >= Receipts::CROWDED / 2

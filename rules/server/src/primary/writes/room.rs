@@ -11,7 +11,7 @@ use crate::sessions::Caller;
 impl Primary {
     /// Those that are ordered and have not committed.
     pub fn open_writes(&self, cx: &Cx<'_>) -> impl Iterator<Item = (Caller, WriteStage)> {
-        let is_stalled = self.log.has_silent_follower(cx);
+        let is_stalled = !self.log.is_empty() && self.log.has_silent_follower(cx);
         self.writes.writers.iter().map(move |write| {
             let stage = match write.stored {
                 _ if is_stalled => WriteStage::Parked,
