@@ -1,6 +1,6 @@
 //! The background thread, which keeps a node alive: it follows the map, renews leases and answers
 //! recalls whenever no caller happens to, and says goodbye to the servers at the end. It also does
-//! what takes every lane.
+//! what takes every lane, and [relieves](super::relief) callers that are busy.
 
 use std::io;
 use std::sync::mpsc::Receiver;
@@ -12,10 +12,13 @@ use onecopy_node_rules::Node;
 use onecopy_os::clock;
 use onecopy_os::spin;
 use onecopy_protocol::slices::Slices;
+use onecopy_wire::Time;
 use onecopy_wire::map::MapUpdate;
 use onecopy_wire::session::ToServer;
 
 use super::Hub;
+use super::relief::Relief;
+use crate::Driver;
 use crate::admission::Admission;
 use crate::runtime::{Chore, Question, Runtime};
 
@@ -34,8 +37,11 @@ pub(crate) fn run(hub: &Hub, mut poller: Poller, updates: Receiver<MapUpdate>) {
 }
 
 fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Result<()> {
+    let mut relief = Relief::default();
     while !hub.common.is_closed() {
+        let is_relieving = relieve(hub, &mut relief);
         let next_look = hub.socket_owner.look_in(clock::now(), || hub.next_due.get());
+        let next_look = if is_relieving { Time::ZERO } else { next_look };
         let arrived = !poller.wait(next_look.min(hub.alarm.get()))?.is_empty();
         updates.try_iter().for_each(|update| hub.on_map(&update));
         hub.common.take_chores().into_iter().for_each(|chore| do_chore(hub, chore));
@@ -49,6 +55,18 @@ fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Re
         }
     }
     Ok(())
+}
+
+/// Takes one short stint if the callers want it, and tells whether they did.
+fn relieve(hub: &Hub, relief: &mut Relief) -> bool {
+    let began = clock::now();
+    let may_poll = hub.driver == Driver::Caller && !hub.poll.is_zero() && spin::pays(began);
+    let is_wanted = relief.is_wanted(began, &hub.divisible_work) && may_poll;
+    if is_wanted {
+        let lost = hub.relieve_callers(began);
+        relief.note_stint((began, clock::now()), lost);
+    }
+    is_wanted
 }
 
 fn do_chore(hub: &Hub, chore: Chore) {

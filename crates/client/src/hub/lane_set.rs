@@ -28,6 +28,10 @@ impl LaneSet {
         self.0 == 0
     }
 
+    pub fn has_several(self) -> bool {
+        self.0.count_ones() > 1
+    }
+
     pub fn insert(&mut self, lane: usize) {
         self.0 |= 1 << lane;
     }

@@ -4,8 +4,9 @@
 //! lanes, and serves those one by one. Other waiting threads take some of them off its hands.
 
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
 
-use onecopy_os::{clock, spin};
+use onecopy_os::{clock, spin, work};
 use onecopy_wire::Time;
 
 use super::Hub;
@@ -114,8 +115,31 @@ impl Hub {
     pub(super) fn serve(&self, progress: &mut Progress) {
         while !progress.asked.is_empty() {
             let asked = std::mem::take(&mut progress.asked);
+            let began = asked.has_several().then(clock::now);
             self.offered.share(asked, |lane| self.serve_lane(lane, progress));
+            began.into_iter().for_each(|began| self.divisible_work.add(clock::now() - began));
         }
+    }
+
+    /// For the background thread: polls for offered lanes and serves them, for one turn on its
+    /// core. Tells how long other threads had that meanwhile.
+    pub(super) fn relieve_callers(&self, began: Time) -> Duration {
+        let (mut now, mut lost) = (began, Duration::ZERO);
+        while now - began < spin::LONGEST_TURN {
+            let mut progress = Progress::default();
+            if let Some(lane) = self.offered.take_any() {
+                work::found();
+                self.serve_lane(lane, &mut progress);
+                self.divisible_work.add(clock::now() - now);
+                self.serve(&mut progress);
+            }
+            let yielded = clock::now();
+            now = spin::give_way(yielded);
+            if now - yielded > spin::SHARED_YIELD {
+                lost += now - yielded;
+            }
+        }
+        lost
     }
 
     fn serve_lane(&self, lane: usize, progress: &mut Progress) {

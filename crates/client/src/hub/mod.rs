@@ -10,6 +10,7 @@ mod calls;
 mod handover;
 mod lane_set;
 mod lanes;
+mod relief;
 mod roll;
 mod signal;
 mod socket_owner;
@@ -33,6 +34,7 @@ use onecopy_os::sync::Mutex;
 use onecopy_pool::{Budget, Padded};
 use onecopy_wire::Time;
 use onecopy_wire::map::MapUpdate;
+use relief::DivisibleWork;
 use socket_owner::{Sentry, SocketOwner};
 pub(crate) use socket_owner::{is_attending, watch_sockets};
 pub(crate) use wait::{Waiter, cooperate};
@@ -70,6 +72,7 @@ pub(crate) struct Hub {
     /// Each queue's descriptor that watches them holds a count.
     pub watchers: Arc<()>,
     offered: Offered,
+    divisible_work: DivisibleWork,
     /// The lanes that have work for a thread that would otherwise only wait.
     idle_work: Offered,
     /// When some lane needs a turn even if no socket does.
@@ -96,6 +99,7 @@ impl Hub {
             admission: Mutex::new(Admission::new(common.timeout, size_bell)),
             poller: Padded(Mutex::new(poller)),
             offered: Offered::default(),
+            divisible_work: DivisibleWork::default(),
             idle_work: Offered::default(),
             next_due: Earliest::new(Time::ZERO),
             alarm: Earliest::new(Time::NEVER),
