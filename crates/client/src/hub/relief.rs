@@ -71,3 +71,61 @@ impl Relief {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STINT: Duration = Duration::from_micros(100);
+
+    #[derive(Default)]
+    struct Thread {
+        relief: Relief,
+        work: DivisibleWork,
+        now: Time,
+    }
+
+    impl Thread {
+        /// The share of a second in which it relieves callers that are so `busy`, if others take
+        /// so much of its core.
+        fn relieves(&mut self, busy: f64, others: f64) -> f64 {
+            let stints = (0..10_000).filter(|_| {
+                let (began, is_wanted) = (self.now, self.relief.is_wanted(self.now, &self.work));
+                self.work.add(STINT.mul_f64(busy));
+                self.now = began + STINT;
+                if is_wanted {
+                    self.relief.note_stint((began, self.now), STINT.mul_f64(others));
+                }
+                is_wanted
+            });
+            stints.count() as f64 / 10_000.0
+        }
+    }
+
+    #[test]
+    fn it_begins_with_a_heavy_load_lasts_through_a_middling_one_and_ends_with_a_light_one() {
+        let mut thread = Thread::default();
+        assert_eq!(thread.relieves(0.3, 0.0), 0.0);
+        assert!(thread.relieves(0.6, 0.0) > 0.9);
+        assert_eq!(thread.relieves(0.3, 0.1), 1.0);
+        assert!(thread.relieves(0.1, 0.0) < 0.06);
+    }
+
+    #[test]
+    fn it_stays_off_a_core_that_others_want_and_returns_when_they_have_left() {
+        let mut thread = Thread::default();
+        assert!(thread.relieves(0.9, 0.6) < 0.005);
+        assert!(thread.relieves(0.9, 0.0) > 0.7);
+        assert!(thread.relieves(0.9, 0.6) < 0.1);
+    }
+
+    #[test]
+    fn one_stall_does_not_end_it() {
+        let mut thread = Thread::default();
+        thread.relieves(0.9, 0.0);
+        let began = thread.now;
+        thread.now = began + MOST_SLACK / 2;
+        thread.relief.note_stint((began, thread.now), MOST_SLACK / 2);
+        assert_eq!(thread.relieves(0.9, 0.0), 1.0);
+    }
+}
