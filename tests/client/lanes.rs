@@ -88,7 +88,17 @@ fn write_and_read(volume: &Volume, blocks: &[u64], stop: &AtomicBool) {
 
 #[test]
 fn many_threads_read_their_writes_while_servers_fail_and_come_back() {
-    const THREADS: u64 = 24;
+    read_writes_while_servers_fail(24, 11);
+}
+
+/// Where a core is spare, the background thread serves some of its lanes.
+#[test]
+fn one_busy_thread_reads_its_writes_while_servers_fail_and_come_back() {
+    read_writes_while_servers_fail(1, 2);
+}
+
+/// The threads share one block in each `stride`.
+fn read_writes_while_servers_fail(threads: u64, stride: usize) {
     let (mut setup, stop) = (Setup::new(), &AtomicBool::new(false));
     let volume = &node(&setup, 6);
     let await_writes = || {
@@ -100,8 +110,8 @@ fn many_threads_read_their_writes_while_servers_fail_and_come_back() {
     };
     thread::scope(|scope| {
         let _stop = StopOnDrop(stop);
-        for thread in 0..THREADS {
-            let blocks = Vec::from_iter((thread..BLOCKS).step_by(THREADS as usize * 11));
+        for thread in 0..threads {
+            let blocks = Vec::from_iter((thread..BLOCKS).step_by(threads as usize * stride));
             scope.spawn(move || write_and_read(volume, &blocks, stop));
         }
         await_writes();
