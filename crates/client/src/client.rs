@@ -123,6 +123,13 @@ impl Client {
         self.0.hub.is_inherited()
     }
 
+    /// For a program that spreads its work over the cores itself: the background thread then never
+    /// relieves its callers. See journal/a-nodes-second-thread.md.
+    #[doc(hidden)]
+    pub fn decline_relief(&self) {
+        self.0.hub.declines_relief.store(true, Relaxed);
+    }
+
     /// Whether it has closed, on request or by itself.
     pub fn is_closed(&self) -> bool {
         self.0.common.is_closed()

@@ -191,6 +191,7 @@ impl Node {
         let settings =
             onecopy_client::Options { cache, label, timeout, ends_at_loss, ..Default::default() };
         let volume = Client::connect(file, settings.clone())?.volume(name)?;
+        volume.client().decline_relief();
         // The listings follow a server only from an address that they know the map to have had.
         let mut file = file.clone();
         let map = Control::new(&file).map()?;

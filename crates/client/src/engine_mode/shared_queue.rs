@@ -32,6 +32,7 @@ impl EngineVolume {
     /// Makes a queue for several threads. Once it was found empty, `waker` is woken by the thread
     /// that adds the next completion.
     pub fn shared_queue(&self, waker: Waker) -> SharedQueue {
+        self.volume.client().decline_relief();
         let (mailbox, unsent): (Mailbox, _) = Default::default();
         let _uncollected = Arc::new(Uncollected(self.clone(), mailbox.clone()));
         SharedQueue { _uncollected, engine: self.clone(), mailbox, waker, unsent }

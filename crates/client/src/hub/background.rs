@@ -3,6 +3,7 @@
 //! what takes every lane, and [relieves](super::relief) callers that are busy.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
@@ -18,7 +19,6 @@ use onecopy_wire::session::ToServer;
 
 use super::Hub;
 use super::relief::Relief;
-use crate::Driver;
 use crate::admission::Admission;
 use crate::runtime::{Chore, Question, Runtime};
 
@@ -60,7 +60,7 @@ fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Re
 /// Takes one short stint if the callers want it, and tells whether they did.
 fn relieve(hub: &Hub, relief: &mut Relief) -> bool {
     let began = clock::now();
-    let may_poll = hub.driver == Driver::Caller && !hub.poll.is_zero() && spin::pays(began);
+    let may_poll = !hub.declines_relief.load(Relaxed) && spin::pays(began);
     let is_wanted = relief.is_wanted(began, &hub.divisible_work) && may_poll;
     if is_wanted {
         let lost = hub.relieve_callers(began);

@@ -20,6 +20,7 @@ mod wait;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
 
@@ -73,6 +74,7 @@ pub(crate) struct Hub {
     pub watchers: Arc<()>,
     offered: Offered,
     divisible_work: DivisibleWork,
+    pub declines_relief: AtomicBool,
     /// The lanes that have work for a thread that would otherwise only wait.
     idle_work: Offered,
     /// When some lane needs a turn even if no socket does.
@@ -100,6 +102,7 @@ impl Hub {
             poller: Padded(Mutex::new(poller)),
             offered: Offered::default(),
             divisible_work: DivisibleWork::default(),
+            declines_relief: (options.driver != Driver::Caller || poll.is_zero()).into(),
             idle_work: Offered::default(),
             next_due: Earliest::new(Time::ZERO),
             alarm: Earliest::new(Time::NEVER),
