@@ -24,7 +24,7 @@ pub struct Overlap {
 impl Overlap {
     /// Whether a commit should begin beside another.
     pub fn pays(&self) -> bool {
-        1.0 + self.excess <= BREAK_EVEN && !{ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ONECOPY_X").is_ok_and(|it| it.contains('o'))); *X }
+        1.0 + self.excess <= BREAK_EVEN
     }
 
     /// Takes in a commit that has ended, and whether the device was idle when it began.

@@ -80,8 +80,6 @@ impl<F: Frames + ?Sized> Node<F> {
             // One that stays for its riders may have lost its number, but its call has ended.
             && !write.is_given_up
             && self.late_recall.hot.contains_key(&addr)
-            && !{ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ONECOPY_X").is_ok_and(|it| it.contains('l'))); *X }
-            && !({ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ONECOPY_X").is_ok_and(|it| it.contains('g'))); *X } && self.links[&server].congestion.is_crowded())
             && !self.lines.has(addr)
             && !self.fairness.has(addr)
             && (!io.net.is_tied(write.op) || !Guard::TiedWriterHidesFrame.holds())

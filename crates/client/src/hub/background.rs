@@ -61,7 +61,7 @@ fn serve(hub: &Hub, poller: &mut Poller, updates: Receiver<MapUpdate>) -> io::Re
 fn relieve(hub: &Hub, relief: &mut Relief) -> bool {
     let began = clock::now();
     let may_poll = !hub.declines_relief.load(Relaxed) && spin::pays(began);
-    let is_wanted = relief.is_wanted(began, &hub.divisible_work) && may_poll && !{ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ONECOPY_X").is_ok_and(|it| it.contains('s'))); *X };
+    let is_wanted = relief.is_wanted(began, &hub.divisible_work) && may_poll;
     if is_wanted {
         let lost = hub.relieve_callers(began);
         relief.note_stint((began, clock::now()), lost);

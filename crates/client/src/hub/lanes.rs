@@ -132,8 +132,6 @@ impl Hub {
                 self.serve_lane(lane, &mut progress);
                 self.divisible_work.add(clock::now() - now);
                 self.serve(&mut progress);
-            } else if { static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("ONECOPY_X").is_ok_and(|it| it.contains('f'))); *X } && self.take_turn(now) {
-                self.divisible_work.add(clock::now() - now);
             }
             let yielded = clock::now();
             now = spin::give_way(yielded);
