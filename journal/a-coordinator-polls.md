@@ -72,3 +72,34 @@ Debug builds of three servers and three coordinators then ran on two shared core
 
 Each history was linearizable, no call failed, and each audit was clean. Every stop took 0.1 s at most, and 6 s after the load a coordinator used 2% of a core.
 On cores so crowded a coordinator may often have rested, and how much it polled was not measured. The lower limit on overlap was only read: it changes when commits overlap, and not how.
+
+## Only where it pays
+
+At 701cbfb8 a twelfth's read took 154 µs of CPU, or 3.5 times the bare messages', and nearly half of that was outside nodes and lanes. The goal is 2. The polling was blamed for that, for a hit's longer p99, and for case 710.
+**It is a quarter of that CPU, and causes neither of the others.**
+
+Switches took turns in whole runs of one `quick` build, on 32 quiet cores of an EPYC, with `--ram 16MiB --duration 2s`. Commit e0e8900f has them. Cells are one figure a run, in µs.
+
+| flushes | | CPU for a read: coordinators and disk threads | lanes | a write's p50 | a hit's p99 |
+|---|---|--:|--:|--:|--:|
+| 500 µs | it always polls | 68, 73, 73 | 68, 67, 66 | 1,900, 1,860, 1,837 | 286, 247, 250 |
+| | **it does not** | 55, 57, 54 | 66, 71, 67 | 1,878, 1,929, 1,870 | 239, 278, 245 |
+| | nor do [commits overlap](commits-in-flight.md) | 28, 29, 29 | 58, 60, 62 | 2,191, 2,208, 2,224 | 223, 243, 234 |
+| 20 µs | it always polls | 81, 80, 85 | 66, 67, 69 | 663, 677, 675 | 268, 265, 260 |
+| | it polls while notes are frequent | 79, 76, 83 | 63, 64, 66 | 632, 639, 657 | 232, 239, 259 |
+| | it never does | 54, 53, 52 | 69, 61, 66 | 799, 710, 735 | 277, 234, 254 |
+
+Taking it out would be simplest, but with quick flushes a write would be 9% slower, and a lone one 567 or 649 µs in place of 420. So a lane polls only while its flushes take under 150 µs, and its polls mostly find a note.
+
+**A wrong guess.** We first went by the mean gap between notes, in 69c66854. A lone writer then took 591 and 565 µs: its gaps are short enough only while it is polled for, so polling never began.
+Now each poll in vain is made up for by 64 rounds without, or by four that find something. That rule was timed only on a disturbed host. A lone write took 538, 784, 432 and 636 µs, beside 1,096, 1,373, 502 and 525 with polling always.
+Whichever ran first was slower, so those show nothing. At a twelfth with flushes of 20 µs one run gave 716 beside 697, and one that the host stalled gave 2,847 beside 623.
+
+### What stands in the way
+
+- **A read's CPU** falls by a tenth, to about 160 µs on this host, so the goal is missed. Overlap takes 26 µs outside the lanes and 7 in them, as smaller commits mean more wake-ups and flushes. It saves a write 330 µs, and a write may get no slower.
+  Without it the sum would still be 125, of which nodes and lanes have 100.
+- **A hit's p99** is 4% to 13% shorter without overlap, and no different without polling or late recall. So overlap is the only cause that we found of the 31% over 0.5.0, and explains a third at most. 0.5.0 was not run beside these.
+- **Case 710** sets `poll = "0s"`, so nothing ever polled in it. The coordinators took 0.28 and 0.33 cores on disturbed hosts, where it allows 0.2. Each of 1,000 writes a second wakes three coordinators, which each receive, flush and answer.
+  Half of their threads' time for notes is the kernel's. About an eighth looks like the record of all positions that begins each 32nd flush, which grows with the shards. Ending that would not be enough.
+  Notes to [a majority only](the-whole-machine-at-the-peak.md#what-was-tried) would save a third, but lose the spare that hides a slow disk, which the same case tests.
