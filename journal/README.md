@@ -70,6 +70,8 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [What is left of a node's time at the peak](the-nodes-profile-at-the-peak.md)
 - [The whole machine at the peak](the-whole-machine-at-the-peak.md)
 - [Lanes in a node](node-lanes.md)
+- [A node's second thread](a-nodes-second-thread.md)
+- [Few lanes lead](few-lanes-lead.md)
 - [Who does a node's I/O](caller-driven-io.md)
 - [Lanes in a server's rules](server-lanes.md)
 - [The process around a server's lanes](server-threads.md)
@@ -78,6 +80,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Reads first](reads-first.md)
 - [A lane's pauses: the tick, the census and tools](a-lanes-pauses.md)
 - [What a hit and a write cost a lane](a-lanes-cpu.md)
+- [A tick costs what its work does](a-tick-costs-its-work.md)
 - [Holding the Larkspur peak on one machine](peak-load.md)
 - [Why 0.2.0 was faster at the peak](the-peaks-tail.md)
 - [One kind of connection](connections.md)
@@ -215,6 +218,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Simulating the coordinators](simulating-coordinators.md)
 - [The simulator runs what the processes run](the-simulator-runs-everything.md)
 - [Chaos: how to make faults that prove something](chaos.md)
+- [Chaos on too few cores](chaos-on-too-few-cores.md)
 - [Checking histories: Porcupine, a few versions at a time](history-checker.md)
 - [Checking a hot block from outside](checking-a-hot-block.md)
 - [A review of hot-block lending and resting links](a-review-of-lending-and-rest.md)

@@ -13,4 +13,4 @@ and each counted as awaited by a call when dials took turns. It also left its hi
 
 **What failed.** It was not why that test failed. See [chaos on too few cores](../chaos-on-too-few-cores.md).
 
-**Cost.** A sharer that is cut from most servers reaches the others less often. If it reaches none for 3 s, another gateway may attach, and that shuts the sharer out, as before.
+**Cost.** It caused [4220](4220-a-shared-gateway-was-overlooked.md).

@@ -46,6 +46,7 @@ pub(super) struct Attaching {
     revision: u64,
     /// The shards whose answer it waits for, while it looks or clears.
     awaited: Vec<ShardId>,
+    /// A sharer has no lease, but counts any answer as one, so that it too asks all when none comes.
     leased_until: Time,
     asked: Time,
     turn: usize,
@@ -66,7 +67,7 @@ impl Attaching {
     fn asks_in_turn(&self, now: Time) -> bool {
         // A node that looks asks every primary, so it meets a sharer that any of them has heard.
         let is_known = self.shares && self.state != AttachmentState::Looking;
-        is_known || self.awaited.is_empty() && self.leased_until - now > ASK_ALL_BELOW
+        (is_known || self.awaited.is_empty()) && self.leased_until - now > ASK_ALL_BELOW
     }
 }
 
@@ -179,6 +180,9 @@ impl<F: Frames + ?Sized> Node<F> {
             } else if it.awaited.is_empty() {
                 it.state = AttachmentState::Vacant;
             }
+        }
+        if it.shares {
+            it.leased_until = it.leased_until.max(answer.asked + LEASE);
         }
         if !it.is_in_map() {
             return;

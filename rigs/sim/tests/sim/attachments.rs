@@ -336,3 +336,23 @@ fn a_sharer_tells_one_primary_at_a_time_and_is_still_met() -> Verdict {
     assert!(sim.has_met_sharer(0));
     Ok(())
 }
+
+/// In turn it would reach the last server every 4 s, and that forgets it after 3.
+#[test]
+fn a_sharer_that_reaches_one_primary_of_many_is_still_met() -> Verdict {
+    const SERVERS: u32 = 40;
+    let homes = Vec::from_iter((0..SERVERS).map(|id| [id, (id + 1) % SERVERS].map(ServerId)));
+    let mut sim =
+        Sim::healthy(Config { servers: SERVERS as usize, homes, engines: 1, ..config() })?;
+    sim.share(POOL);
+    sim.run_for(ms(5000))?;
+    let others = 1..SERVERS as usize;
+    sim.inject(&Vec::from_iter(others.map(|it| Cut(Host::Node(POOL), Host::Server(it)))))?;
+    for _ in 0..16 {
+        sim.run_for(ms(500))?;
+        sim.look(0);
+        sim.run_to(|sim| sim.attachment_state(0) == Some(AttachmentState::Vacant))?;
+        assert!(sim.has_met_sharer(0));
+    }
+    Ok(())
+}
