@@ -8,7 +8,7 @@ With `threads = 1` it had 0.84, and the rate was 441,000 to 486,000. Two lanes i
 **The question for separate machines:** which layout of lanes carries 500,000 reads a second, and twice 0.6.0's? On 32 cores the 144 lanes crowd each other, so a run there cannot tell packets from threads.
 The smallest cluster that can has 51 machines: 12 nodes of 8 cores, 36 servers of 4 and 3 coordinators of 2.
 
-**A cluster now has at most 64 lanes, or one for each server.** That is option A. Option B carried no more, and cost more.
+**A cluster now has at most 64 lanes, or one for each server.** That is option A. Option B carried no more, and cost more. It gave 1.2 to 1.5 times 0.6.0's rate, and [the goals were missed](where-the-time-goes.md#before-and-after-one-lane-a-server).
 
 ## The options
 

@@ -9,6 +9,8 @@ Three questions need a machine for each process.
 
 The smallest cluster for them has 54 machines: 12 nodes, 36 servers, five coordinators and one that conducts. Twelve more nodes join for the third.
 
+This is 0.6.0's layout, with four lanes a server. [The last section](#before-and-after-one-lane-a-server) has today's.
+
 **With the defaults these machines carry 331,000 of the 500,000 reads a second, and a miss spends 99% of its wait outside the servers.** The nodes' links are full of packets.
 One lane a server raises the rate by half, and cuts the mean wait by two fifths. [One machine](the-peak-and-its-limits.md) has a table of its own.
 
@@ -147,15 +149,118 @@ On a network with a round trip of 50 µs that would be most of the wait, and we 
 3. **Reads behind writes.** Flat out they are 13 to 15% of the reads and 20 to 33% of the wait, as a write takes twice a read's time or more.
 4. **A starved server** makes the tail, and is put out only once its link has failed. Judging it sooner would bring failovers under load.
 
+## The manual's figures of 0.6.0
+
+These had five coordinators and `flash_latency` at 2.5 ms. [Their entry](machines-of-0.6.0.md) has the other runs.
+
+12 nodes have 8 cores each, and 36 servers have 4, with 8 GiB of data. Flat out, the servers count 325,000 to 362,000 reads a second on half of that data.
+The [bare messages](../docs/performance.md), sent with `onecopy-compare bare --hosts`, reach 386,000.
+
+Three runs of 150 s used `--depth 1024 --warmup 20s --share 0.8`, so each node made 80% of its own flat-out rate. A fault's row has the longest call until it was undone and for 5 s more.
+
+| | run 1 | run 2 | run 3 |
+|---|--:|--:|--:|
+| reads a second | 313,000 | 290,000 | 309,000 |
+| writes a second | 34,000 | 31,000 | 34,000 |
+| a miss's median | 10 ms | 9.5 ms | 12 ms |
+| before any fault | 0.47 s | 0.71 s | **4.3 s** |
+| a server is killed | 0.59 s | 1.8 s | **12 s** |
+| a server freezes | 1.2 s | 1.5 s | **8.1 s** |
+| a server loses its link and its power | 0.67 s | 1.7 s | **16 s** |
+| the leader is killed | **4.2 s** | 0.33 s | **18 s** |
+| a server and the leader freeze | **2.6 s** | 1.3 s | **20 s** |
+
+The waits in bold are mostly backlog in the nodes, while some of their hosts withheld a third to a half of their time. In every run each lost server's shards moved, and no others did.
+
+Each server has a disk of its own here, whose flush takes 0.3 ms. These are the ranges of three runs.
+
+| load | a RAM hit's median | a write's median | its p99 |
+|---|--:|--:|--:|
+| one call at a time | 1.7 to 2.3 ms | 7.7 to 9.0 ms | 30 to 49 ms |
+| `--rate 100k` | 3.0 to 4.8 ms | 11 to 15 ms | 104 to 144 ms |
+| flat out | 12 to 14 ms | 34 to 39 ms | 168 to 467 ms |
+
 ## Before and after one lane a server
 
-The question is that of [few lanes lead](few-lanes-lead.md). After the change it is whether the defaults now carry 500,000 reads a second and twice 0.6.0's, and 80% of that through a fault.
+The first question was that of [few lanes lead](few-lanes-lead.md). The second is whether the defaults now carry 500,000 reads a second and twice 0.6.0's, and 80% of their rate through a fault with no call over 2 s.
+
+**All three were missed.** The defaults carried 341,000 where 0.6.0 carried 224,000, on machines whose hosts withheld much of their time. On better ones the same layout had carried 524,000 against 367,000, with two threads in each node.
 
 ### Method of both
 
-There are 51 machines of the kind above: 12 nodes of 8 cores, 36 servers of 4 and 3 coordinators of 2. None was chosen or replaced. The builds are `quick` ones.
+Each set has 51 machines of the kind above: 12 nodes of 8 cores, 36 servers of 4 and 3 coordinators of 2. The builds are `quick` ones, and the old and new took turns.
 Each run has a new cluster from `init --ram 52MiB`, encrypted and on real disks. Every machine recorded `/proc/stat`, its process's times and its link's and disk's counters each second.
 
 ```sh
-onecopy bench --workload larkspur --seed 1 --size 8GiB --depth 1024 --warmup 5s --duration 6s --nodes 12 --listen 0.0.0.0:8500 --json
+onecopy bench --workload larkspur --seed 1 --size 8GiB --depth 1024 --warmup 5s --duration 10s --nodes 12 --listen 0.0.0.0:8500 --json
 ```
+
+- **The first set** was not chosen. It ran ecd073a5 with `threads = 1` and `--lanes 2`, for 6 s. That is before the shorter tick and the node's own second thread.
+- **The second set** was not chosen either, and ran 5c4f7117 with nothing but the defaults. Seven of its servers or more lost about half of their time or more in most runs.
+- **The third set** is the second with eight such servers and one such node replaced by new machines. Other machines were then starved.
+
+No run had a wrong answer, a failed call or a finding in its audit. One more run never began, as our script asked before the previous cluster had gone.
+
+| thousands of reads a second | 0.6.0 | one lane a server | ratio of the medians | the bare messages, one run |
+|---|--:|--:|--:|--:|
+| first set | 355, 367, 394 | 524, 573, 520 | 1.43 | 442 |
+| second set | 152, 224, 222 | 256, 294, 258 | 1.16 | |
+| third set | 154, 224, 283 | 341, 331, 344 | 1.52 | 321 |
+
+0.6.0's runs of 152 and 154 waited 2 and 5 s for their last answers, which counts in the rate. On the third set one run with `--lanes 2` made 378, so the thread that a node starts by itself may gain less than a caller's own.
+
+### The table
+
+Each column is the run with the median rate. 0.6.0's `bench` does not report by node, so in all columns a node's rate goes by the bytes that it received.
+
+| | first set: 0.6.0 | one lane | third set: 0.6.0 | the defaults |
+|---|--:|--:|--:|--:|
+| a million reads took | 2.7 s | 1.9 s | 4.5 s | 2.9 s |
+| the limit | 1.1 s | 1.1 s | 1.7 s | 1.7 s |
+| over the limit | 2.5 | **1.8** | 2.6 | **1.7** |
+| the fill: half of the nodes, 90% and the last had finished, s | | 7.9, 8.0, 8.4 | | 11.4, 12.8, 13.2 |
+| the job is timed; the slowest node's rate over the median's | 0.65 | 0.78 | 0.60 | 0.35 |
+| a RAM hit: typical and slowest 1%, ms | 12, 65 | 7.9, 47 | 16, 253 | 10, 123 |
+| a read from flash | 13, 100 | 8.9, 124 | 17, 403 | 11, 187 |
+| a read behind its node's write | 33, 361 | 23, 211 | 44, 724 | 30, 292 |
+| a write | 34, 238 | 29, 216 | 44, 567 | 35, 278 |
+| its mean: disks, witness and transit | 12, 15, 17 | 13, 14, 14 | 21, 22, 30 | 20, 17, 19 |
+| **a node,** in cores of 8 during the job | | | | |
+| its process, with polling | 0.85 | 1.6 | 0.79 | 1.4 |
+| sending: the tunnel and the rest of the kernel | 1.7 | 1.8 | 1.7 | 1.7 |
+| withheld by its host | 0.33 | 0.60 | 1.3 | 1.1 |
+| idle, waiting for answers | 4.8 | 3.4 | 4.1 | 3.5 |
+| its packets for a read | 1.9 | 0.9 | 2.2 | 1.0 |
+| its MB a second, in and out | 240, 170 | 322, 218 | 152, 107 | 217, 142 |
+| **a server,** in cores of 4 | | | | |
+| its process, with polling | 1.8 | 0.98 | 1.9 | 0.88 |
+| sending | 1.2 | 1.2 | 0.96 | 0.97 |
+| withheld | 0.37 | 0.40 | 0.58 | 0.70 |
+| idle, waiting for requests or the disk | 0.57 | 1.3 | 0.60 | 1.3 |
+| its disk is busy, of the time | 52% | 52% | 50% | 49% |
+| **a coordinator,** in cores of 2: its process, and sending | 0.30, 0.95 | 0.31, 0.99 | 0.31, 0.68 | 0.31, 0.88 |
+
+The limit is 12 times the best rate of any one node on those machines, in any run: 77,000 and 49,000 reads a second. The bare messages are no limit, as they send more packets.
+
+**The last ones were last because their hosts withheld their cores.** In the last column the slowest node lost 4.1 cores and received 79 MB a second. The six that lost 0.6 or less received 242 to 304.
+
+### Through a fault
+
+Three runs of the defaults used `--warmup 10s --share 0.8` for 40 to 45 s. One server was killed and started again after 10 s, and later another was frozen for 10 s. These are the longest calls, in s.
+
+| set | reads a second | before any measured fault | in the 5 s from the kill | from the freeze | what held it |
+|---|--:|--:|--:|--:|---|
+| second | 205,000 | 3.2 | fell in the warm-up | 2.0 | The run's longest, 3.9, came after the thaw in a node that was 1.5 s behind |
+| third | 239,000 | 2.3 | 2.5 | 1.5 | One node lost over 4 cores and fell 1.4 s behind. The other eleven had 1.5 at most, in the whole run |
+| third | 265,000 | 9.8 | 10.4 | 8.0 | One server lost 2.6 to 2.8 of its 4 cores throughout, and all nodes fell behind |
+
+Each run passed 2 s before the faults that were measured. So these machines could not show the goal, and we have no run of it on the first set.
+
+### What stands in the way
+
+1. **Of 500,000: the machines.** The third set's bare messages reach 321,000, and its nodes with all their cores make about 31,000 to 40,000 reads a second each, where 41,700 are needed. The final code has not run on a set as good as the first.
+2. **Of twice 0.6.0's: the bytes.** A node that gets its cores spends 1.4 to 2.0 of them on sending in every layout, so its tunnel stays full. Halving the packets gave half as many reads again, and the rest is blocks.
+   On the first set a depth of 4,096 gave 642,000 with one leading lane, against 0.6.0's 507,000, in one run each. Twice would be 734,000. Two fifths of a node's bytes go out, mostly as evictions, and `population = "reload"` was not tried.
+3. **Of 2 s: a server that is starved but not silent,** as before. In the last run it sent about 60% of a usual server's bytes for over 30 s, and was not put out. A node's share also comes from its warm-up, so it falls behind when its host takes more away later.
+
+Whether one lane suffers more than four from a starved host was not measured.
