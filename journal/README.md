@@ -230,3 +230,4 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [One rig for faults](one-rig-for-faults.md)
 - [Tests that changed for 0.6.0](tests-that-changed-for-0.6.0.md), and [for 0.7.0](tests-that-changed-for-0.7.0.md)
 - [CI with fewer idle cores](ci-with-fewer-idle-cores.md)
+- [CI on a slow host](ci-on-a-slow-host.md)

@@ -100,3 +100,19 @@ This independent reading covers 8a847f6a to a5ccbc3a. Nothing was run for it. No
 The fixes of 4082 and 4083 have new tests only in `slow.txt`. No simulated node counts as an older library, so the simulator never reaches 4082's refusal.
 
 The changes to `merges.rs` and to `delete_under_a_write` were later taken back, with [the message that had called for them](bugs/2409-a-resync-sent-every-volume-for-each-shard.md).
+
+## After CI had failed on a slow host
+
+A reader who wrote none of these judged them by reading. The mends that followed have had no reader.
+
+| change | verdict | then |
+|---|---|---|
+| The far writer (1271) counts the servers' windows, and no longer compares two rates | Weaker: a wide window hid a narrow one, and the rate had no floor | Each window counts by itself. The ratio of rates is in `slow.txt`. It was not run with the fix undone, but the windows begin at 5 to 16 blocks together, and it demands 16 of each |
+| The engine's free (1003) has its 5 s from the discard on | As strict. It had also ignored the first of its two loops | Both count. It was not run with the fix undone |
+| 926, 1003 and one case of 1211 use tmpfs | As strict | |
+| The open bugs' scripts share cores | The same assertions, but more may show nothing | |
+| `chaos --mixed` gets six cores | **Weaker:** the same limit on a wait, with more CPU | The plain run keeps four. The failure on two cores has no expected failure |
+| `all_servers_restart_under_a_crowd.py` is an expected failure | **Weaker** | CI demands again that no answer is wrong and no process dies. It still does not demand that no call fails |
+| `mirrors_that_lost_different_pages…` cleared a suspect disk | Weaker | Strict again, with the fix of 4120 |
+
+Case 4103's set-up answers `rebuild`'s new question, and the test of a cluster's default lanes expects the new numbers. Nobody else read those two.

@@ -105,6 +105,9 @@ No answer is wrong.
   [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
 - **[3602](3602-a-passing-read-fault-costs-a-snapshot-a-block.md).** A passing error of the only disk that has a block's bytes can still cost a snapshot that block.
 - **310 also shows under 300 nodes** if the host withholds a quarter of its time or more. There `all_servers_restart_under_a_crowd.py` failed its set-up in 4 runs of 4, and in 1 of 1 before the fixes of 0.7.0. So it is an expected failure again. CI only demands that no answer is wrong and no process dies.
+- **With only two cores for a whole cluster,** [calls wait 5 to 11 s](../chaos-on-too-few-cores.md) at a server of one lane while shards move. So they do in 0.6.0.
+- **After a pause of 12 s,** `snapshot create` and `volume delete` can still [blame a sound cluster](4150-a-paused-command-blamed-the-coordinators.md). Run them again.
+- **By reading,** a credential that may write any volume can raise the counter of another PostgreSQL instance's timelines.
 - **Under overload, once each:** the case of 893 could not read a full disk within 3 s, and a coordinator that was restarted in an upgrade did not vote within a minute.
 - **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It may be 3303.
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
