@@ -79,8 +79,16 @@ B also left these to mend, which A does not have:
 
 ## What it costs
 
-**On a fast network, a cluster of over 32 servers gets slower at Larkspur's rate.** By the last table, a hit's median grows by 8 µs, its p99 by half and a write by 0.14 ms. That was before a lane's tick was shortened, and one lane has all 160 shards to walk.
-A server's ceiling falls from 136,000 reads a second to 54,000, where Larkspur needs 14,000, and from 36,000 writes to 12,000, where `write-heavy` needs 7,000.
+**On a fast network, a cluster of over 32 servers gets slower at Larkspur's rate.** The three servers ran again at 5c4f7117, after a lane's tick was shortened, on another host:
+
+| lanes | a hit's median | its p99 | a write's median | `larkspur` reads | `hot-block` reads | `write-heavy` writes |
+|--:|--:|--:|--:|--:|--:|--:|
+| 4 | 53 (52 to 65) | 200 (192 to 242) | 363 (336 to 369) | 373 (355 to 385) | 337 (333 to 363) | 104 (100 to 106) |
+| 2 | 56 (43 to 57) | 205 (157 to 277) | 382 (294 to 404) | 280 (253 to 312) | 232 (227 to 272) | 61 (55 to 72) |
+| 1 | 58 (51 to 83) | 237 (201 to 344) | 465 (382 to 627) | 145 (139 to 152) | 151 (130 to 158) | 33 (31 to 36) |
+
+So one lane adds 0.1 ms to a write, and about a fifth to a hit's p99, whose ranges overlap.
+A server's ceiling falls from 124,000 reads a second to 48,000, where Larkspur needs 14,000, and from 35,000 writes to 11,000, where `write-heavy` needs 7,000.
 One block alone gets one lane's rate. We could not run 36 servers with cores of their own on a real network. `threads` gives the lanes back.
 
 No message changes, and the number of lanes could always change at a restart. So an upgrade needs no stop, and older libraries learn the new table as they learn any.

@@ -196,7 +196,7 @@ onecopy bench --workload larkspur --seed 1 --size 8GiB --depth 1024 --warmup 5s 
 ```
 
 - **The first set** was not chosen. It ran ecd073a5 with `threads = 1` and `--lanes 2`, for 6 s. That is before the shorter tick and the node's own second thread.
-- **The second set** was not chosen either, and ran 5c4f7117 with nothing but the defaults. Seven of its servers or more lost about half of their time or more in most runs.
+- **The second set** was not chosen either, and ran 5c4f7117 with nothing but the defaults. In each run some of its servers lost over half of their time.
 - **The third set** is the second with eight such servers and one such node replaced by new machines. Other machines were then starved.
 
 No run had a wrong answer, a failed call or a finding in its audit. One more run never began, as our script asked before the previous cluster had gone.
@@ -254,7 +254,7 @@ Three runs of the defaults used `--warmup 10s --share 0.8` for 40 to 45 s. One s
 | third | 239,000 | 2.3 | 2.5 | 1.5 | One node lost over 4 cores and fell 1.4 s behind. The other eleven had 1.5 at most, in the whole run |
 | third | 265,000 | 9.8 | 10.4 | 8.0 | One server lost 2.6 to 2.8 of its 4 cores throughout, and all nodes fell behind |
 
-Each run passed 2 s before the faults that were measured. So these machines could not show the goal, and we have no run of it on the first set.
+Each run passed 2 s before the faults that were measured, though in the first the killed server's return may have had a part. So these runs do not tell what a fault alone costs, and we have none on the first set.
 
 ### What stands in the way
 
