@@ -28,4 +28,4 @@ Each primary signs the end of its own walk, and the tool carries that to the lea
 ## What is left
 
 - A keep does not record the version of its bytes, so a reader cannot tell that an earlier one is gone. A start now marks what a missed fold would have handed over. If it no longer knows of that snapshot, a clone can still read a later keep after an accepted loss ([3603](bugs/3603-a-clone-shows-later-blocks-after-a-loss.md)).
-- An overwrite now waits while both disks give errors for the block ([3602](bugs/3602-a-passing-read-fault-costs-a-snapshot-a-block.md)). If only one has the bytes, its error looks like a bad sector, and there the overwrite is the cure. Ending this needs a keep that moves the slot instead of copying its bytes, which is a new record on disk.
+- An ordinary overwrite now waits while both disks give errors for the block ([3602](bugs/3602-a-passing-read-fault-costs-a-snapshot-a-block.md)). If only one has the bytes, its error looks like a bad sector, and there the overwrite is the cure. Ending this needs a keep that moves the slot instead of copying its bytes, which is a new record on disk.

@@ -15,7 +15,7 @@ A resync replaces those. After an accepted loss they are lost, and the clone's r
 | Each fold ends with a marker, which the map counts | It is exact, and is what the rest needs. It takes a new field in the map, a write for each shard and deletion, and a rule that no fold after a loss hides the gap |
 | Do the same at a start for snapshots with no clone | Every mirror that was down during a deletion would return with thousands of damaged blocks |
 
-**Cost.** One walk through the dropped snapshot at such a start, and only if an older one has a clone. The clone's blocks are lost though the disk had their bytes.
+**Cost.** One walk through the dropped snapshot at such a start, and only if an older one has a clone. The clone's blocks are lost though the disk had their bytes. At first it also caused [a false warning](4244-a-missed-fold-blamed-a-sound-disk.md).
 
 **Tests.** `tests/cases/snapshots/accepted_loss_shows_a_clone_later_blocks.py`, also with `tiers`, and `a_returning_copy_that_missed_a_fold_is_mended.py` beside it. The simulator has no `map.known` at a start, so it does not run this.
 

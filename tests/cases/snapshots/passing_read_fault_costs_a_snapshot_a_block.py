@@ -4,7 +4,7 @@ Both disks fail the reads of one block for a while, and no stored byte is harmed
 meanwhile, which frees its old bytes and keeps it for the snapshot as lost.
 
 Must hold (SN3): once the disks read again, the snapshot is whole, whether the write has failed or not.
-The control ends the fault before the write. It needs libfuse3-dev.
+A server's log says why the write waits (4243). The control ends the fault before the write. It needs libfuse3-dev.
 """
 
 from blocks import *
@@ -35,4 +35,8 @@ is_whole = wait_for(lambda: contents("v@good") == {1: BLOCKS}, 15, 1)
 show("lost-blocks")
 fill("v", [FAULTY], 3)
 is_whole = is_whole and contents("v@good") == {1: BLOCKS}
-verdict(is_whole, f"with sound disks the snapshot reads {contents('v@good')}")
+told = sum((DIR / f"{name}.log").read_text().count(f'block {FAULTY} of "v" waits') for name in cluster.servers)
+verdict(
+    is_whole and (IS_CONTROL or told > 0),
+    f"with sound disks the snapshot reads {contents('v@good')}, and lines of the logs that name the block: {told}",
+)

@@ -128,16 +128,18 @@ impl Shard {
         let may_be_damaged = has_failed || cx.disk.damage(shard).damaged > 0;
         let flaw = may_be_damaged.then(|| cx.disk.condition(shard, addr).flaw).flatten();
         let cause = flaw.map(|flaw| flaw.cause);
+        // A write clears the flaw by which a failure would be known as an old one.
+        let is_replaced = has_failed && cx.disk.version(shard, addr) != load.version;
+        let is_wrong = matches!(loaded, Loaded::Damaged);
+        let is_of_disk = cause.is_none_or(|it| it == Cause::Unreadable);
+        let may_have_been_missing = is_wrong && is_replaced;
         cx.host.counters.failed_reads +=
-            u64::from(has_failed && cause.is_none_or(|it| it == Cause::Unreadable));
+            u64::from(has_failed && is_of_disk && !may_have_been_missing);
         let is_torn = || {
             cx.disk.torn(shard).iter().any(|it| (it.addr, it.version) == (addr, load.version))
                 && Guard::TornWriteIsNoWear.holds()
         };
-        // A write clears the flaw by which a failure would be known as an old one.
-        let is_replaced = || cx.disk.version(shard, addr) != load.version;
-        let is_news = has_failed && cause.is_none() && !is_torn() && !is_replaced();
-        let is_wrong = matches!(loaded, Loaded::Damaged);
+        let is_news = has_failed && cause.is_none() && !is_torn() && !is_replaced;
         if !has_failed || is_news && !(is_wrong && cx.disk.blame_salvage()) {
             cx.count_read(ReadKind::Stored, has_failed);
         }

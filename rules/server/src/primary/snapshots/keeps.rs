@@ -60,7 +60,13 @@ impl Primary {
         let old = match old {
             Ok(old) => Some(old),
             Err(LoadFailure::NoAnswer) => None,
-            Err(why) => self.is_past_hope(cx, loaded, why).then_some(Stored::Lost),
+            Err(LoadFailure::Unreadable) if is_rewritten(cx, addr) => {
+                self.is_past_hope(cx, loaded, LoadFailure::Lost).then_some(Stored::Lost)
+            }
+            Err(why) => {
+                self.tell_of_wait(cx, addr, (loaded, version), why);
+                self.is_past_hope(cx, loaded, why).then_some(Stored::Lost)
+            }
         };
         let is_current = self.old_bytes(cx, addr).err() == Some(loaded)
             && cx.disk.version(self.shard, loaded) == version;
@@ -97,6 +103,22 @@ impl Primary {
             || !Guard::KeepAwaitsHolders.holds()
     }
 
+    /// The writer sees only a timeout, and this wait may never end by itself.
+    fn tell_of_wait(&mut self, cx: &Cx<'_>, addr: BlockAddr, old: Wanted, why: LoadFailure) {
+        if why == LoadFailure::Unreadable
+            && let Some(volume) = cx.host.volumes.by_id.get(&addr.volume())
+            && self.snapshots.unreadable.insert(old)
+        {
+            tracing::warn!(
+                "a write of block {} of {:?} waits, as a snapshot needs its old bytes and both \
+                 disks fail to read them; if that lasts, delete the snapshots that have the block, \
+                 or replace one of the disks",
+                addr.block(),
+                volume.name
+            );
+        }
+    }
+
     fn order_keep(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, write: Own) {
         let places =
             write.block.is_some().then(|| cx.host.admission.places_for_block(addr.volume()));
@@ -127,4 +149,12 @@ impl Primary {
             _ => self.in_memory(cx, addr, cx.disk.version(self.shard, addr)),
         }
     }
+}
+
+/// Whether a tool writes the block, in a closed volume or past a shrunken one's end. Its wait would
+/// hold up the whole volume, which costs more than a snapshot's block.
+fn is_rewritten(cx: &Cx<'_>, addr: BlockAddr) -> bool {
+    let volumes = &cx.host.volumes;
+    volumes.closure(addr.volume()).is_some()
+        || volumes.by_id.get(&addr.volume()).is_some_and(|it| addr.block() >= it.blocks)
 }

@@ -43,6 +43,8 @@ pub(super) struct Snapshots {
     /// The latest of each of the volumes' blocks, until it has committed.
     keeps: FxHashMap<BlockAddr, Keep>,
     loads: FxHashMap<Wanted, Waiting>,
+    /// The old bytes of which the log has said that a write waits for them.
+    unreadable: BTreeSet<Wanted>,
     /// By the id of a deleted snapshot, or of a clone's base.
     walks: FxHashMap<VolumeId, Walk>,
 }
