@@ -36,13 +36,14 @@ Two rollbacks to one snapshot find the same volume, so both would choose timelin
 
 The order raises a counter to at least a number, and says what it was before. The counter is named by the system identifier, which standbys, backups and imports share.
 PostgreSQL asks for the number that it would take, and goes on past the answer until it gets one. That comes before the timeline's first byte, so a crash, a frozen process or a repeated order only leaves a number unused.
-A start, and a standby that follows another's timeline, raise it too. A copy that is about to get a new identity does not, or each staging clone would cost the original a stand-in.
+A start, a standby that follows another's timeline, and an instance that runs through the finalize ([4241](bugs/4241-a-timeline-from-before-the-finalize-was-reused.md)) raise it too. A copy that is about to get a new identity does not, or each staging clone would cost the original a stand-in.
 
 Each volume has one line in the map, and a counter's value is the highest of its lines. A table by identifier was simpler, but any credential could have filled it.
 A deleted volume's line stays, as its backup may be imported. The oldest of those go at 8,192 lines. Whoever may write some volume and knows an instance's identifier can raise its counter, which makes its next promotion write that many stand-ins.
 
 Each number that is passed gets a stand-in history. Whether the archive has the real one is unknown: a rollback may have been followed by no start. Without it, a recovery to `latest` would silently end in the abandoned history.
 With it, a command that never replaces a file would fail for ever. A command that does replace files may replace an abandoned timeline's history, unless `restore_command` is set.
+Stand-ins reach the archive after the real history, and the lowest last, or a standby would head for one ([4242](bugs/4242-a-stand-in-history-stranded-a-standby.md)).
 
 ## Files that the archive may have
 

@@ -18,7 +18,7 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 1201 | An old client of an exclusive NBD gateway is behind a relay. Or the gateway has lost its note, and the volume was deleted and made again. That client may [overwrite another host's blocks](1201-a-new-container-had-no-note.md#what-an-independent-test-found). | Use no relay. End a volume's clients before you delete it. |
 | 127 | A mirror takes over, answers a read, and is lost before its term has begun. After `declare-lost --accept-data-loss`, [a write that it had dropped appears](127-a-merge-revives-dropped-writes.md). | Check the databases afterwards. |
 | 3603 | After an accepted loss, a clone may show the original's later blocks if an old `blocks` file was put back without its directory. | Put whole directories back, or check the clones afterwards. |
-| 4106 | Without a `restore_command`, a PostgreSQL copy in another cluster, or a standby on files, can begin a timeline that the original has used, as with stock PostgreSQL. An archive of both then stops, and an old standby can confirm commits that it lacks. | Set that command, and make the standbys of an abandoned history anew. |
+| 4106 | Without a `restore_command`, a PostgreSQL copy in another cluster, or a standby on files, can begin a timeline that the original has used, as with stock PostgreSQL. So can any copy or rollback before the upgrade to version 8 is finalized. An archive of both then stops, and an old standby can confirm commits that it lacks. | Set that command, and make the standbys of an abandoned history anew. |
 | 4081 | On servers of 0.6.0, a write that was under way can land after a rollback. | Upgrade and finalize before a rollback. |
 | 4082 | A paused library of 0.6.0 can miss a rollback if its servers restart too, and then destroy later writes. | Stop or upgrade every older library before a rollback. |
 

@@ -163,11 +163,46 @@ put_off(const char *name)
 	return true;
 }
 
+static Refused *
+find_refused(const char *name)
+{
+	return refused ? hash_search(refused, name, HASH_FIND, NULL) : NULL;
+}
+
+/*
+ * A standby heads for the last history before the first gap, and cannot turn back from a
+ * timeline that never began.  So the highest goes first, and the lowest closes the gap.
+ */
+static bool
+awaits_next_history(const char *name)
+{
+	TimeLineID	timeline;
+	char		next[MAXFNAMELEN];
+	char		path[MAXPGPATH];
+	char		done[MAXPGPATH];
+
+	if (!IsTLHistoryFileName(name) || sscanf(name, "%08X", &timeline) != 1)
+		return false;
+	TLHistoryFileName(next, timeline + 1);
+	TLHistoryFilePath(path, timeline + 1);
+	StatusFilePath(done, next, ".done");
+	if (access(path, F_OK) != 0 || access(done, F_OK) == 0 || find_refused(next))
+		return false;
+	/* With archive_mode = always, a promotion may be about to mark it. */
+	return RecoveryInProgress() || XLogArchiveIsReady(next);
+}
+
 bool
 is_put_off(const char *name)
 {
-	Refused    *file = refused ? hash_search(refused, name, HASH_FIND, NULL) : NULL;
+	Refused    *file = find_refused(name);
 
+	if (awaits_next_history(name))
+	{
+		/* It must still go before any segment. */
+		PgArchForceDirScan();
+		return true;
+	}
 	return file && file->archived_then == archived &&
 		!TimestampDifferenceExceeds(file->at, GetCurrentTimestamp(), RETRY_MS);
 }

@@ -1,6 +1,7 @@
 //! The coordinators, for this project's own engines.
 
 use onecopy_cluster::Control;
+use onecopy_wire::version::ClusterVersion;
 
 use super::EngineVolume;
 
@@ -9,5 +10,11 @@ impl EngineVolume {
     #[doc(hidden)]
     pub fn coordinators(&self) -> Control {
         self.volume.client().0.control.clone()
+    }
+
+    /// As the node last heard, so it asks nobody.
+    #[doc(hidden)]
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.volume.client().cluster_version()
     }
 }

@@ -237,13 +237,18 @@ impl Control {
         self.order(Action::NameSnapshots(group)).map(drop)
     }
 
-    /// See [`Action::RaiseCounter`]. Gives its value before. A cluster of version 7 keeps none, and gives 0.
-    pub fn raise_counter(&self, volume: &Volume, id: u64, value: u32) -> Result<u32, ControlError> {
+    /// See [`Action::RaiseCounter`]. Gives its value before. A cluster of version 7 keeps none.
+    pub fn raise_counter(
+        &self,
+        volume: &Volume,
+        id: u64,
+        value: u32,
+    ) -> Result<Option<u32>, ControlError> {
         if self.map()?.version < ClusterVersion(8) {
-            return Ok(0);
+            return Ok(None);
         }
         match self.order(Action::RaiseCounter(volume.into(), Counter { id, value }))? {
-            Outcome::Counted(before) => Ok(before),
+            Outcome::Counted(before) => Ok(Some(before)),
             _ => Err(wrong_answer()),
         }
     }
