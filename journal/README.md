@@ -72,6 +72,7 @@ The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promi
 - [Lanes in a node](node-lanes.md)
 - [A node's second thread](a-nodes-second-thread.md)
 - [Few lanes lead](few-lanes-lead.md)
+- [What the speed changes of 0.7.0 gain together](what-the-speed-changes-of-0.7.0-gain.md)
 - [Who does a node's I/O](caller-driven-io.md)
 - [Lanes in a server's rules](server-lanes.md)
 - [The process around a server's lanes](server-threads.md)
