@@ -115,4 +115,4 @@ A reader who wrote none of these judged them by reading. The mends that followed
 | `all_servers_restart_under_a_crowd.py` is an expected failure | **Weaker** | CI demands again that no answer is wrong and no process dies. It still does not demand that no call fails |
 | `mirrors_that_lost_different_pages…` cleared a suspect disk | Weaker | Strict again, with the fix of 4120 |
 
-Case 4103's set-up answers `rebuild`'s new question, and the test of a cluster's default lanes expects the new numbers. Nobody else read those two.
+Case 4103's set-up answers `rebuild`'s new question, the test of a cluster's default lanes expects the new numbers, and `a_lost_block_that_has_moved…` expects 3511's words for a block whose holder is down. Nobody else read those three.

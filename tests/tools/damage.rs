@@ -168,7 +168,7 @@ fn a_lost_block_that_has_moved_is_not_exported_as_zeros_and_keeps_the_drained_di
     cluster.kill(server(home[1]));
     cluster.onecopy("volume export db -").fails("block 700");
     let salvage = cluster.onecopy("volume export db - --raw --salvage").output();
-    assert_fails(&salvage, "lost blocks: 700");
+    assert_fails(&salvage, "blocks of a server that is away: 700");
     assert_eq!(salvage.stdout.len(), 32 << 20);
 
     cluster.restart(server(home[1])).unwrap();
