@@ -20,3 +20,18 @@ So the simulator, the linters and the open bugs' scripts now have a pass of thei
 | All scripts on tmpfs | It would change what hundreds of them stage, with only two full runs to find out. |
 
 The goal of 35 minutes is missed. Most of the time is the fixed bugs' scripts, which each hold three cores and use about one.
+
+## Two full runs since
+
+| commit | result |
+|---|---|
+| 5c4f7117 | 51 minutes. One test of 3,482 failed, as it expected a salvage's old words. |
+| cdb3a124 | Stopped before its end. For ten minutes the host withheld up to 18 cores while 4 were busy, and scripts took three to five times as long. Seven of PostgreSQL's failed then, five of them beside a hand run of four more. |
+
+| of those seven | what failed | change |
+|---|---|---|
+| Two of 832 | Five rounds did not fit in a script's 240 s | Each round has a line in the list |
+| 1035, 1109, 3002 | The first start, which copies the directory onto the volume, took over 60 s | The set-up waits 180 s for that start |
+| 827, 868 | Patroni's first replica did not come in time, probably for the same reason | tmpfs |
+
+A second reader found the assertions of the first two rows as strict, and their limits on time **looser**. Nobody read the third. Other scripts may still run out of time on such a host.

@@ -103,7 +103,7 @@ The changes to `merges.rs` and to `delete_under_a_write` were later taken back, 
 
 ## After CI had failed on a slow host
 
-A reader who wrote none of these judged them by reading. The mends that followed have had no reader.
+A reader who wrote none of these judged them by reading. Another read the mends that followed. Each is stricter than its first form, but those of 1271, the crowd and the six cores stay weaker than the originals.
 
 | change | verdict | then |
 |---|---|---|
@@ -115,4 +115,4 @@ A reader who wrote none of these judged them by reading. The mends that followed
 | `all_servers_restart_under_a_crowd.py` is an expected failure | **Weaker** | CI demands again that no answer is wrong and no process dies. It still does not demand that no call fails |
 | `mirrors_that_lost_different_pages…` cleared a suspect disk | Weaker | Strict again, with the fix of 4120 |
 
-Case 4103's set-up answers `rebuild`'s new question, the test of a cluster's default lanes expects the new numbers, and `a_lost_block_that_has_moved…` expects 3511's words for a block whose holder is down. Nobody else read those three.
+Case 4103's set-up answers `rebuild`'s new question, the test of a cluster's default lanes expects the new numbers, and `a_lost_block_that_has_moved…` expects 3511's words for a block whose holder is down. The last is as strict by its reader, and nobody else read the other two.
