@@ -26,12 +26,14 @@ The goal of 35 minutes is missed. Most of the time is the fixed bugs' scripts, w
 | commit | result |
 |---|---|
 | 5c4f7117 | 51 minutes. One test of 3,482 failed, as it expected a salvage's old words. |
-| cdb3a124 | Stopped before its end. For ten minutes the host withheld up to 18 cores while 4 were busy, and scripts took three to five times as long. Seven of PostgreSQL's failed then, five of them beside a hand run of four more. |
+| cdb3a124 | Stopped before its end. For a quarter of an hour the host withheld up to 18 cores while 4 were busy, and scripts took three to five times as long. Nine of PostgreSQL's failed then, five of them beside a hand run of four more. |
 
-| of those seven | what failed | change |
+| of those nine | what failed | change |
 |---|---|---|
 | Two of 832 | Five rounds did not fit in a script's 240 s | Each round has a line in the list |
 | 1035, 1109, 3002 | The first start, which copies the directory onto the volume, took over 60 s | The set-up waits 180 s for that start |
 | 827, 868 | Patroni's first replica did not come in time, probably for the same reason | tmpfs |
+| `pg_standby_from_a_crash_image…` | Three rounds did not fit | Each has a line |
+| `pg_standby_shows_a_new_timelines…` | Its primary, which is on files, archived nothing. It was probably stopped before its archiver had started | The set-up waits for the history |
 
-A second reader found the assertions of the first two rows as strict, and their limits on time **looser**. Nobody read the third. Other scripts may still run out of time on such a host.
+A second reader found the assertions of the first two rows as strict, and their limits on time **looser**. Nobody read the others. Other scripts may still run out of time on such a host.

@@ -18,6 +18,8 @@ if not CONTROL:
     primary.control("stop", "-mimmediate")
     must("touch", "primary/standby.signal")
     primary.start().control("promote")
+    # A stop that comes before the archiver has started would archive nothing.
+    await_true(primary, "select (pg_stat_file('../archive/00000002.history', true)).size > 0")
 primary.control("stop")
 
 standby.control("start", "-o", "-crecovery_target_name=here")
