@@ -105,6 +105,7 @@ No answer is wrong.
   [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
 - **[3602](3602-a-passing-read-fault-costs-a-snapshot-a-block.md).** A passing error of the only disk that has a block's bytes can still cost a snapshot that block. So can one of both disks during a replica's round, a rollback, a promotion or a shrink ([4240](4240-two-bad-sectors-stopped-a-replica.md)).
 - **310 also shows under 300 nodes** if the host withholds a quarter of its time or more. There `all_servers_restart_under_a_crowd.py` failed its set-up in 4 runs of 4, and in 1 of 1 before the fixes of 0.7.0. So it is an expected failure again. CI only demands that no answer is wrong and no process dies.
+- **A drain can free its copies beside a suspect disk.** On a starved host `callers_see_no_error_while_a_rotten_disk…` once failed so. The suspect server was put out, and the drained one erased its copies in the next three seconds, which left one sound copy. No block was seen lost. The cause is not traced.
 - **With only two cores for a whole cluster,** [calls wait 5 to 11 s](../chaos-on-too-few-cores.md) at a server of one lane while shards move. So they do in 0.6.0.
 - **After a pause of 12 s,** `snapshot create` and `volume delete` can still [blame a sound cluster](4150-a-paused-command-blamed-the-coordinators.md). Run them again.
 - **By reading,** a credential that may write any volume can raise the counter of another PostgreSQL instance's timelines.
