@@ -246,9 +246,8 @@ impl Catalog {
         slots
     }
 
-    /// The entries that repeat all that [`Self::repeat_stripes`] may miss.
+    /// The entries that repeat all but the states and what [`Self::repeat_stripes`] is sure to meet.
     pub fn preamble(&self) -> impl Iterator<Item = Entry> {
-        let states = self.states.iter().map(|(&shard, state)| Entry::state(shard, state));
         let first_of = |addr: BlockAddr| BlockAddr(addr.stripe() * STRIPE_BLOCKS);
         let staged = self.last_staged.keys().map(|&(shard, addr)| (shard, first_of(addr)));
         let staged = BTreeSet::from_iter(staged).into_iter().filter_map(|(shard, first)| {
@@ -256,7 +255,7 @@ impl Catalog {
             self.repeat(shard, first, std::array::from_fn(place))
         });
         let kept = self.replaced.entries().chain(self.aside.entries());
-        self.facts.entries().chain(states).chain(staged).chain(kept)
+        self.facts.entries().chain(staged).chain(kept)
     }
 
     /// The entries that repeat the index's stripes, from the one at `from` on.

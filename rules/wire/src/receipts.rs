@@ -1,8 +1,9 @@
 //! The results of writes that their nodes have not yet confirmed, so that a retry applies once.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, Serializer};
 
 use crate::gaps::Gaps;
 use crate::nominees::Nominees;
@@ -77,7 +78,9 @@ pub struct Writer {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "(BTreeMap<NodeId, Writer>, Version, Gaps, Nominees)")]
 pub struct Receipts {
-    writers: BTreeMap<NodeId, Writer>,
+    /// Shared, as a failover copies every shard's receipts only to change another field.
+    #[serde(serialize_with = "serialize_shared")]
+    writers: Arc<BTreeMap<NodeId, Writer>>,
     /// The highest version among forgotten receipts.
     forgotten: Version,
     /// The versions that no write was given. They belong to the history, so a resync takes them along.
@@ -87,6 +90,10 @@ pub struct Receipts {
     /// How many all the writers have.
     #[serde(skip_serializing)]
     total: usize,
+}
+
+fn serialize_shared<S: Serializer>(it: &Arc<impl Serialize>, out: S) -> Result<S::Ok, S::Error> {
+    it.as_ref().serialize(out)
 }
 
 impl From<(BTreeMap<NodeId, Writer>, Version, Gaps, Nominees)> for Receipts {
@@ -126,12 +133,13 @@ impl Receipts {
     /// The reverse of [`Self::parts`].
     pub fn from_parts(writers: BTreeMap<NodeId, Writer>, forgotten: Version) -> Self {
         let total = writers.values().map(|writer| writer.unconfirmed.len()).sum();
-        Self { writers, forgotten, total, ..Self::default() }
+        Self { writers: writers.into(), forgotten, total, ..Self::default() }
     }
 
     /// Records that `id` was ordered at `version`.
     pub fn record(&mut self, id: WriteId, version: Version) {
-        let writer = self.writers.entry(id.node).or_default();
+        let writers = Arc::make_mut(&mut self.writers);
+        let writer = writers.entry(id.node).or_default();
         self.total -= writer.unconfirmed.len();
         writer.confirmed_below = writer.confirmed_below.max(id.confirmed_below);
         writer.unconfirmed.retain(|receipt| receipt.number >= id.confirmed_below);
@@ -145,11 +153,11 @@ impl Receipts {
             self.forgotten = self.forgotten.max(writer.unconfirmed.remove(0).version);
         }
         self.total += writer.unconfirmed.len();
-        while self.writers.len() > Self::MAX_WRITERS || self.total > Self::MAX_TOTAL {
-            let by_age = self.writers.iter().map(|(&node, writer)| (writer.latest, node));
+        while writers.len() > Self::MAX_WRITERS || self.total > Self::MAX_TOTAL {
+            let by_age = writers.iter().map(|(&node, writer)| (writer.latest, node));
             let (latest, node) = by_age.min().expect("there are writers");
             self.forgotten = self.forgotten.max(latest);
-            self.total -= self.writers.remove(&node).map_or(0, |it| it.unconfirmed.len());
+            self.total -= writers.remove(&node).map_or(0, |it| it.unconfirmed.len());
         }
     }
 
@@ -175,7 +183,7 @@ impl Receipts {
     /// Confirms all the writes of a node that has closed. A copy of it that retries one gets
     /// "outcome unknown".
     pub fn confirm_all(&mut self, node: NodeId) {
-        if let Some(writer) = self.writers.get_mut(&node) {
+        if let Some(writer) = Arc::make_mut(&mut self.writers).get_mut(&node) {
             self.total -= writer.unconfirmed.len();
             let ends = std::mem::take(&mut writer.unconfirmed)
                 .into_iter()
@@ -186,7 +194,7 @@ impl Receipts {
 
     /// Drops the receipt of a write that has been undone, so that a retry applies it anew.
     pub fn withdraw(&mut self, version: Version) {
-        for writer in self.writers.values_mut() {
+        for writer in Arc::make_mut(&mut self.writers).values_mut() {
             self.total -= writer.unconfirmed.extract_if(.., |it| it.version == version).count();
         }
     }
@@ -200,7 +208,7 @@ impl Receipts {
     /// Without any, so that a retry of a write up to `position` gets "outcome unknown".
     #[must_use]
     pub fn forgotten_up_to(self, position: Version) -> Self {
-        Self { writers: BTreeMap::new(), total: 0, forgotten: position.max(self.forgotten), ..self }
+        Self { writers: Arc::default(), total: 0, forgotten: position.max(self.forgotten), ..self }
     }
 
     /// The version of a write whose receipt is still kept.
@@ -244,6 +252,18 @@ mod tests {
             Attempt::None,
             "its outcome is unknown"
         );
+    }
+
+    #[test]
+    fn a_copy_shares_the_writers_until_either_changes_them() {
+        let (number, confirmed_below, fingerprint) = Default::default();
+        let write_of = |node| WriteId { node: NodeId(node), number, confirmed_below, fingerprint };
+        let mut receipts = Receipts::default();
+        receipts.record(write_of(1), Version(1));
+        let copy = receipts.clone();
+        assert!(std::ptr::eq(copy.parts().0, receipts.parts().0));
+        receipts.record(write_of(2), Version(2));
+        assert_eq!([&copy, &receipts].map(|it| it.parts().0.len()), [1, 2]);
     }
 
     /// A resync begins with them, and a frame that is too long would end its link every time.

@@ -164,6 +164,8 @@ impl Entry {
     /// Leads to `state` from the one before, which had the `earlier` receipts, or else the same.
     pub fn of_state(shard: ShardId, state: &ShardState, earlier: Option<&Receipts>) -> Self {
         let (writers, before) = (state.receipts.parts().0, earlier.map(|it| it.parts().0));
+        // A copy that nobody has changed needs no look-up of each writer.
+        let before = before.filter(|&it| !std::ptr::eq(it, writers));
         let is_new = |node: &_, now: &_| before.is_some_and(|it| it.get(node) != Some(now));
         if writers.iter().all(|(node, now)| is_new(node, now)) {
             return Self::state(shard, state);

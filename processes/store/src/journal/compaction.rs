@@ -73,8 +73,10 @@ pub struct Compaction {
     pub lane_bytes: Vec<RepeatBytes>,
     /// What the last compaction took to repeat all but the indexes and the shards' states.
     preamble_bytes: u64,
-    /// The present turn's states are repeated.
-    has_states: bool,
+    /// The states before this shard's are repeated in the present turn.
+    pub states_from: ShardId,
+    /// The [`receipt_bytes`] of those, or the most there is once they are all.
+    repeated_receipts: u64,
     /// The journal's length after the last compaction.
     compacted_bytes: u64,
     /// What is left of the present step.
@@ -124,13 +126,12 @@ impl Compaction {
         self.has_room(space) && !journal.read_back.is_missing_pages()
     }
 
-    /// A lane repeats its states at once, and a commit that does not fit would stop the store.
+    /// One state can take a megabyte, and a commit that does not fit would stop the store.
     fn has_room(&self, space: &Space) -> bool {
-        let lanes = match self.stage {
-            Stage::Repeating(_, lane) => &self.lane_bytes[lane + usize::from(self.has_states)..],
-            _ => &self.lane_bytes,
-        };
-        space.has_room_for_upkeep_after(lanes.iter().map(|it| it.receipts).sum())
+        let first = if let Stage::Repeating(_, lane) = self.stage { lane } else { 0 };
+        let mut lanes = self.lane_bytes[first..].iter().map(|it| it.receipts);
+        let own = lanes.next().unwrap_or(0).saturating_sub(self.repeated_receipts);
+        space.has_room_for_upkeep_after(own + lanes.sum::<u64>())
     }
 
     pub fn note_catalog(&mut self, lane: usize, bytes: RepeatBytes, space: &mut Space) {
@@ -178,8 +179,8 @@ impl Compaction {
         }
     }
 
-    /// Whether the lane may begin its turn now. If not, the step has ended.
-    pub fn may_begin_turn(&mut self, space: &Space) -> bool {
+    /// Whether the lane may add more now. If not, the step has ended.
+    pub fn may_go_on(&mut self, space: &Space) -> bool {
         if !self.has_room(space) {
             self.step_bytes = 0;
         }
@@ -188,13 +189,24 @@ impl Compaction {
 
     /// Adds one of the entries that begin a lane's turn, which are not spread over steps.
     pub fn add_preamble(&mut self, entry: &Entry, journal: &mut Journal, space: &mut Space) {
-        let bytes = journal.add_entry(entry, space) as u64;
-        match entry {
-            Entry::State { .. } | Entry::StateWithGaps { .. } | Entry::WithNominees { .. } => {
-                self.has_states = true
-            }
-            _ => self.preamble_bytes += bytes,
-        }
+        self.preamble_bytes += journal.add_entry(entry, space) as u64;
+    }
+
+    /// Adds the next shard's state, which `entry` has. A lane's go before its stripes.
+    pub fn add_state(
+        &mut self,
+        (shard, state, entry): (ShardId, &ShardState, &Entry),
+        journal: &mut Journal,
+        space: &mut Space,
+    ) {
+        self.step_bytes = self.step_bytes.saturating_sub(journal.add_entry(entry, space));
+        self.states_from = self.states_from.max(ShardId(shard.0 + 1));
+        self.repeated_receipts = self.repeated_receipts.saturating_add(receipt_bytes([state]));
+    }
+
+    /// Receipts that come from now on need no room in this compaction.
+    pub fn end_states(&mut self) {
+        self.repeated_receipts = u64::MAX;
     }
 
     /// Adds the next stripe in the index's order, or says that the step has ended.
@@ -205,11 +217,10 @@ impl Compaction {
         space: &mut Space,
     ) -> bool {
         self.repeat_from = self.repeat_from.max(*at);
-        let goes_on = self.step_bytes > 0 && self.has_room(space);
-        self.step_bytes = match goes_on {
-            true => self.step_bytes.saturating_sub(journal.add_entry(entry, space)),
-            false => 0,
-        };
+        let goes_on = self.may_go_on(space);
+        if goes_on {
+            self.step_bytes = self.step_bytes.saturating_sub(journal.add_entry(entry, space));
+        }
         goes_on
     }
 
@@ -218,7 +229,7 @@ impl Compaction {
         let Stage::Repeating(start, lane) = self.stage else { unreachable!("a lane has its turn") };
         self.stage = Stage::Repeating(start, lane + 1);
         (self.turn, self.waiting_since, self.stand_in) = (self.turn + 1, None, None);
-        (self.repeat_from, self.has_states) = (Cursor::default(), false);
+        (self.repeat_from, self.states_from, self.repeated_receipts) = Default::default();
         if lane + 1 == self.lane_bytes.len() {
             (self.stage, self.step_bytes) = (Stage::Through(start, journal.open_commit()), 0);
         }
@@ -266,6 +277,9 @@ impl Compaction {
         if let Some((shard, is_begun)) = stand_in.take_shard() {
             if !is_begun {
                 shard.preamble().for_each(|entry| self.add_preamble(&entry, journal, space));
+                for (&id, state) in shard.states.range(self.states_from..) {
+                    self.add_state((id, state, &Entry::state(id, state)), journal, space);
+                }
             }
             let from = self.repeat_from;
             if !shard.repeat_stripes(from).all(|it| self.add_stripe(&it, journal, space)) {

@@ -8,7 +8,7 @@ use onecopy_wire::BLOCK_SIZE;
 use crate::catalog::Catalog;
 use crate::device::{Buffer, Device};
 use crate::error::Unusable;
-use crate::format::{Head, PageRef, RING, head_slots};
+use crate::format::{Entry, Head, PageRef, RING, head_slots};
 use crate::index::Cursor;
 use crate::journal::{Chain, Group};
 use crate::slot_set::Used;
@@ -55,7 +55,8 @@ impl<'a> Rewrite<'a> {
     ) -> Result<(Head, VecDeque<PageRef>), Unusable> {
         let mut chain = Chain::empty(store, number, &mut self.space);
         let stripes = catalog.repeat_stripes(Cursor::default()).map(|(_, entry)| entry);
-        for entry in catalog.preamble().chain(stripes) {
+        let states = catalog.states.iter().map(|(&shard, state)| Entry::state(shard, state));
+        for entry in catalog.preamble().chain(states).chain(stripes) {
             chain.append(&entry, &mut self.space, &mut self.group);
             if self.group.writes.len() >= SLOTS_AT_ONCE {
                 self.write()?;

@@ -140,6 +140,29 @@ fn a_full_store_takes_marks_however_many_receipts_their_shard_has() {
 }
 
 #[test]
+fn a_compaction_repeats_the_states_of_many_shards_over_many_commits() {
+    const STATES: u32 = 40;
+    let medium = Medium::of(Image::default());
+    let mut driver = Driver::on(&medium);
+    let mut set = |step: u64| {
+        let (shard, before) = (ShardId(step as u32 % STATES), medium.image().newest_head());
+        let record = driver.store.state(shard).record_with(receipts_of(step * 20..step * 20 + 20));
+        let record_id = driver.store.stage(shard, &record);
+        driver.poll_until(Duration::ZERO, |store| store.durable() >= record_id);
+        let after = medium.image().newest_head();
+        (after.end.offset - before.end.offset, after.start.offset > before.start.offset)
+    };
+    let steps = Vec::from_iter((0..6 * u64::from(STATES)).map(&mut set));
+    assert!(steps.iter().filter(|it| it.1).count() >= 2, "too few compactions have ended");
+    let (one, most) = (steps[0].0, steps.iter().map(|it| it.0).max().unwrap());
+    assert!(most < u64::from(STATES) * one / 2, "{most} bytes at once, where a state has {one}");
+    let states = Vec::from_iter((0..STATES).map(|it| driver.store.state(ShardId(it)).clone()));
+    driver.store.close().unwrap();
+    let opened = medium.open().unwrap();
+    assert!((0..STATES).all(|it| *opened.state(ShardId(it)) == states[it as usize]));
+}
+
+#[test]
 fn a_store_calls_itself_nearly_full_before_resyncs_bring_more_receipts_than_it_can_take() {
     let medium = Medium::of(Image::default());
     medium.state.lock().max_slots = Some(3000);
