@@ -48,6 +48,27 @@ fn a_resync_moves_only_what_changed() -> Verdict {
     Ok(())
 }
 
+/// All at once, their receipts and digests would hold up the heartbeats.
+#[test]
+fn a_link_begins_the_resyncs_of_many_shards_a_part_at_a_time() -> Verdict {
+    const SHARDS: usize = 1100;
+    let homes = vec![[ServerId(0), ServerId(1)]; SHARDS];
+    let mut sim = Sim::healthy(Config { homes, most_lanes: 1, inspections: 0.0, ..config() })?;
+    sim.inject(&[Crash(S1)])?;
+    sim.run_for(ms(3000))?;
+    sim.inject(&[Start(S1)])?;
+    let begun = loop {
+        sim.run_for(ms(5))?;
+        let shards = sim.status(1).map_or(Vec::new(), |it| it.shards);
+        match shards.iter().filter(|it| it.duty != Duty::Waiting).count() {
+            0 => assert!(sim.now().0 < 60_000_000_000, "none begins"),
+            begun => break begun,
+        }
+    };
+    assert!(begun < SHARDS / 2, "{begun} have begun at once");
+    sim.await_health()
+}
+
 #[test]
 fn writes_aimed_at_a_resync_leave_the_mirrors_equal() -> Verdict {
     for_each_timing(10, |config| {

@@ -5,6 +5,7 @@
 //!
 //! Its state is [`Pacer`]. Turns are taken at ticks and deadlines, so a request pays for none.
 
+mod beginnings;
 mod ceiling;
 mod link;
 mod progress;
@@ -18,6 +19,7 @@ use onecopy_wire::inspect::{Progress, Task};
 use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::{ShardId, Time};
 
+pub(crate) use self::beginnings::Beginnings;
 use self::ceiling::Ceiling;
 pub(crate) use self::ceiling::{Capped, CeilingUse};
 use self::link::Link;

@@ -159,6 +159,7 @@ impl Shards {
         let both_at_ease_for = at_ease_for.0.min(cx.host.health.at_ease_for(cx.now));
         let partner = cx.host.partners.link_mut(peer);
         partner.health.note_answer(cx.now, asked, both_at_ease_for);
+        cx.host.review_due |= partner.beginnings.note_answer(asked);
         cx.host.pacer.note_queue(cx.now, peer, partner.health.queue());
         let mut held = std::mem::take(&mut partner.leases.held);
         for (shard, term) in changes {

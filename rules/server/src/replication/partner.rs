@@ -13,6 +13,7 @@ use onecopy_wire::peer::{Beat, ReportedRole};
 use onecopy_wire::{Member, NodeId, ServerId, ShardId, Time};
 
 use crate::health::LinkHealth;
+use crate::pacer::Beginnings;
 use crate::replication::heartbeats::StandingLeases;
 
 /// What each peer last said of a shard on the present link, knowing the present entry.
@@ -48,6 +49,7 @@ pub(crate) struct Partner {
     pub sync_volumes_sent: Option<u64>,
     /// Those that it has sent for that, until a resync ends.
     pub sync_volumes: Option<Volumes>,
+    pub beginnings: Beginnings,
     /// The nodes that it could answer.
     pub roster: Arc<[NodeId]>,
     /// The most that it has had on the present link, and since when.
@@ -83,7 +85,7 @@ impl Partner {
         (self.roster_sent, self.volumes_sent, self.leaving_since) = (None, None, None);
         (self.fit_to_lead, self.rates, self.traffic, self.leases) = Default::default();
         (self.write_rates, self.is_disk_overdue) = Default::default();
-        (self.sync_volumes_sent, self.sync_volumes) = (None, None);
+        (self.sync_volumes_sent, self.sync_volumes, self.beginnings) = Default::default();
         self.most_nodes = (0, now);
         self.health.note_connection();
     }

@@ -220,6 +220,7 @@ impl Log {
                 && cx.now >= self.next_resync
                 && let partner = cx.host.partners.of(self.shard, peer)
                 && partner.can_take_resync(cx.now)
+                && partner.beginnings.has_room()
                 && (!partner.is_nearly_full || peer == self.partner && self.may_relieve)
                 && (cx.host.leaving_since.is_none() || cx.host.is_fileless)
                 && let Some(member) = cx.host.live_partner(self.shard, peer)

@@ -104,6 +104,7 @@ impl Log {
             ..Resync::default()
         };
         self.followers.push(Follower::new(newcomer, position, SyncState::Copying(resync)));
+        cx.host.partners.of_mut(self.shard, to).beginnings.add(cx.now, &receipts);
         self.tell(cx, to, ToMirror::SyncBegin { entry: *entry, attempt, position, receipts });
         for write in self.last_pending().take(in_flight as usize) {
             match write.is_lost && Guard::LostWriteIsCopiedAsMissing.holds() {
