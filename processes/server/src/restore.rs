@@ -312,6 +312,7 @@ fn copy_of(store: &Tiers, shard: ShardId) -> ShardCopy {
         ends,
         snapshots: Since(snapshots),
         clones: Since(clones),
+        nominees: Since(Some(store.state(shard).receipts.nominees.clone())),
         ..ShardCopy::default()
     }
 }

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::history::{HistoryId, MapMark};
 use onecopy_wire::map::{ClusterMap, ShardEntry, Standing};
+use onecopy_wire::nominees::Nominees;
 use onecopy_wire::version::{ClusterVersion, Since};
 use onecopy_wire::{ServerId, ShardId, Term, Version, VolumeId};
 use serde::{Deserialize, Serialize};
@@ -102,6 +103,9 @@ pub struct ShardCopy {
     /// The clones whose marker it has.
     #[serde(default)]
     pub clones: Since<7, BTreeSet<VolumeId>>,
+    /// Whom it last proposed as its mirror. An earlier release's survey does not say.
+    #[serde(default)]
+    pub nominees: Since<8, Option<Nominees>>,
 }
 
 /// Unreadable writes that no other disk has stored, and that give way to the versions before them.
@@ -174,7 +178,7 @@ pub fn rebuild(
     findings.missing.extend(servers.filter(|&id| is_missing(map, surveys, id)));
     findings.missing.sort();
 
-    let mut ends = BTreeMap::new();
+    let (mut ends, mut may_lack_keeps) = (BTreeMap::new(), false);
     for entry in &mut map.shards {
         // A later backup would show as much. What an accepted loss gave up is no risk again.
         let noted = surveys.iter().filter_map(|it| it.noted.get(&entry.shard).copied());
@@ -185,6 +189,9 @@ pub fn rebuild(
             findings.behind.push(entry.shard);
         } else if findings.missing.iter().any(|&id| entry.involves(id)) {
             findings.doubtful.push(entry.shard);
+            may_lack_keeps |= !copies
+                .ahead_of(&findings.missing, entry)
+                .is_some_and(|it| snapshots::are_those_of(&map.volumes, it));
         }
         findings.outdated.extend(copies.outdated(entry));
         findings.undone.extend_from_slice(&copies.undone);
@@ -206,7 +213,7 @@ pub fn rebuild(
     }
     clones::drop_unproven(&mut map.volumes, last_proven);
     let unlisted = clones::unlisted(&map.volumes, surveys, last_proven);
-    snapshots::vet(map, &mut ends, surveys, last_proven, findings);
+    snapshots::vet(map, &mut ends, surveys, (last_proven, may_lack_keeps), findings);
     volumes::name(&mut map.volumes, &ends, surveys, last_proven, doubted, findings);
     clones::close(&mut map.volumes, unlisted, findings);
     let stored = surveys.iter().map(|it| it.last_volume);
@@ -239,9 +246,54 @@ fn is_missing(map: &ClusterMap, surveys: &[Survey], id: ServerId) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use onecopy_wire::Member;
     use onecopy_wire::map::ServerInfo;
+    use onecopy_wire::snapshot::{Snapshot, SnapshotState};
 
     use super::*;
+    use crate::NOBODY;
+
+    /// Server 1 has no survey, and server 0 led their shard alone.
+    fn is_snapshot_doubted(change: impl FnOnce(&mut ShardEntry, &mut ShardCopy)) -> bool {
+        let (ids, volume, id) = ([0, 1].map(ServerId), VolumeId(1), VolumeId(2));
+        let mut entry = ShardEntry::unformed(ShardId(0), ids);
+        (entry.term, entry.primary) =
+            (Term(1), Some(Member { server: ids[0], incarnation: NOBODY }));
+        entry.begin_membership();
+        let (snapshots, nominees) = (Since([id].into()), Since(Some(Nominees::default())));
+        let mut copy =
+            ShardCopy { complete: true, term: Term(1), snapshots, nominees, ..Default::default() };
+        change(&mut entry, &mut copy);
+        let mut map = ClusterMap { shards: vec![entry], ..ClusterMap::default() };
+        map.servers.by_id.extend(ids.map(|id| (id, ServerInfo::default())));
+        crate::volumes::create(&mut map.volumes, "db", 1, false, false).unwrap();
+        let state = SnapshotState::Named;
+        let snapshot = Snapshot { id, name: "monday".into(), blocks: 1, taken_at: 0, state };
+        map.volumes.snapshots.0.insert(volume, vec![snapshot]);
+        let survey = Survey { shards: [(entry.shard, copy)].into(), ..Survey::default() };
+        let mut findings = Findings::default();
+        rebuild(&mut map, &[survey], VolumeId(9), &[].into(), &mut findings);
+        assert_eq!((findings.doubtful, findings.behind), (vec![entry.shard], vec![]));
+        !findings.doubtful_snapshots.0.is_empty()
+    }
+
+    #[test]
+    fn a_missing_server_spoils_the_snapshots_only_if_it_may_have_gone_on_alone() {
+        let nominated =
+            |revision| Some(Nominees { revision, epoch: 0, servers: vec![ServerId(1)] });
+        assert!(!is_snapshot_doubted(|_, _| {}));
+        assert!(
+            !is_snapshot_doubted(|_, copy| copy.nominees.0 = nominated(0)),
+            "it was dropped since"
+        );
+        assert!(is_snapshot_doubted(|entry, copy| copy.nominees.0 = nominated(entry.revision)));
+        assert!(is_snapshot_doubted(|_, copy| copy.nominees.0 = None));
+        let mirror = Some(Member { server: ServerId(1), incarnation: NOBODY });
+        assert!(is_snapshot_doubted(|entry, _| entry.mirror = mirror));
+        assert!(is_snapshot_doubted(|_, copy| copy.term = Term(2)));
+        assert!(is_snapshot_doubted(|_, copy| copy.snapshots.0.clear()));
+        assert!(is_snapshot_doubted(|_, copy| copy.snapshots.0.extend([VolumeId(3)])));
+    }
 
     #[test]
     fn a_drained_server_needs_a_survey_until_its_shards_have_released_it() {

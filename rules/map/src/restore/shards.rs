@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use onecopy_wire::former::Former;
-use onecopy_wire::map::{Servers, ShardEntry};
+use onecopy_wire::map::{Servers, ShardEntry, membership};
 use onecopy_wire::{Member, ServerId, Term, Version};
 
 use super::{ShardCopy, Survey, Undone};
@@ -68,6 +68,23 @@ impl<'a> Copies<'a> {
     pub fn outdated(&self, entry: &ShardEntry) -> impl Iterator<Item = ServerId> {
         let short = self.holders.iter().filter(|(_, it)| !it.complete || it.position < entry.floor);
         short.map(|&(id, _)| id).filter(|&id| entry.has_in_sync(id))
+    }
+
+    /// The first copy, if only an accepted loss can have let one of the `missing` go on from there.
+    /// Any other way leads through the in-sync set, and a primary stores whom it proposes for that.
+    pub fn ahead_of(&self, missing: &[ServerId], entry: &ShardEntry) -> Option<&'a ShardCopy> {
+        let &(server, first) = self.holders.first()?;
+        let has_proposed_none = |(_, copy): &Holder<'_>| {
+            copy.nominees.0.as_ref().is_some_and(|it| {
+                membership(it.revision) < entry.membership()
+                    || !it.servers.iter().any(|id| missing.contains(id))
+            })
+        };
+        let is_ahead = entry.has_in_sync(server)
+            && first.term == entry.term
+            && !missing.iter().any(|&id| entry.has_in_sync(id))
+            && self.holders.iter().all(has_proposed_none);
+        is_ahead.then_some(first)
     }
 
     /// Those whose blocks the shard goes on with.

@@ -3,18 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use onecopy_wire::VolumeId;
-use onecopy_wire::map::ClusterMap;
+use onecopy_wire::map::{ClusterMap, Volumes};
 use onecopy_wire::snapshot::SnapshotState;
 
-use super::{Findings, Survey};
+use super::{Findings, ShardCopy, Survey};
 use crate::snapshots;
+
+/// Whether a whole disk has the cut of each named snapshot, and no cut that the list lacks. Otherwise
+/// the shard may have gone on elsewhere, and cut or folded one there.
+pub(super) fn are_those_of(volumes: &Volumes, copy: &ShardCopy) -> bool {
+    let (listed, cuts) = (|| volumes.snapshots.0.values().flatten(), &copy.snapshots.0);
+    listed().all(|it| it.state != SnapshotState::Named || cuts.contains(&it.id))
+        && listed().filter(|it| cuts.contains(&it.id)).count() == cuts.len()
+}
 
 /// Takes the ids of snapshots and bases out of `ends`: their blocks lie in another id's shards, and make no volume.
 pub(super) fn vet(
     ClusterMap { volumes, shards, .. }: &mut ClusterMap,
     ends: &mut BTreeMap<VolumeId, u64>,
     surveys: &[Survey],
-    last_proven: VolumeId,
+    (last_proven, may_lack_keeps): (VolumeId, bool),
     findings: &mut Findings,
 ) {
     let copies = surveys.iter().flat_map(|it| it.shards.values());
@@ -31,7 +39,7 @@ pub(super) fn vet(
     ends.retain(|&id, _| {
         volumes.by_id.contains_key(&id) || !marked.contains(&id) && volumes.origin(id).is_none()
     });
-    let has_every_write = findings.behind.is_empty() && findings.doubtful.is_empty();
+    let has_every_write = findings.behind.is_empty() && !may_lack_keeps;
     if !is_list_proven || !has_every_write || shards.iter().any(|it| it.awaits_merge) {
         snapshots::doubt_all(volumes);
     }
