@@ -179,7 +179,7 @@ impl<'a> Export<'a> {
     /// Also says whether the snapshot is doubtful.
     fn run(mut self, file: &ClusterFile, out: Destination) -> Result<(Copied, bool)> {
         let (id, mut lister) = (self.volume.id(), Lister::new(file, PRIMARY_TIMEOUT)?);
-        let control = Control::new(file).with_timeout(PRIMARY_TIMEOUT);
+        let control = self.control(file);
         let losses = control.map()?.digest_of_losses();
         let before =
             (!self.volume.is_snapshot()).then(|| lister.list(id, EVERY_BLOCK)).transpose()?;
@@ -205,7 +205,9 @@ impl<'a> Export<'a> {
         let mut image = Image::new(out, header.clone()).context(CANNOT_WRITE)?;
         let unchanged = before.as_ref().filter(|_| !self.options.fuzzy);
         self.copy(file, &record, (wanted, unchanged), &mut image)?;
+        let control = self.control(file);
         if let Some(before) = unchanged {
+            let mut lister = Lister::new(&control.follow(file), PRIMARY_TIMEOUT)?;
             ensure!(before.is_same_as(&lister.list(id, EVERY_BLOCK)?), self.changed());
         }
         // A loss meanwhile may have taken blocks out of the listing, or been read through.
@@ -221,6 +223,11 @@ impl<'a> Export<'a> {
         let mut copied = Copied::of(record, header, self.data_blocks, lost_blocks);
         copied.awaited_blocks = self.awaited_blocks;
         Ok((copied, is_doubtful))
+    }
+
+    /// Only the node follows the coordinators while the copy runs, and they may all be replaced.
+    fn control(&self, file: &ClusterFile) -> Control {
+        Control::new(&self.volume.client().with_coordinators(file)).with_timeout(PRIMARY_TIMEOUT)
     }
 
     fn subject(&self, control: &Control) -> Result<Subject> {
@@ -299,7 +306,8 @@ impl<'a> Export<'a> {
     fn note_unread(&mut self, file: &ClusterFile, block: u64, cause: Failure) -> Result<()> {
         // Only a snapshot's read tells a loss from an absence.
         if cause == Failure::HolderAway
-            || !self.volume.is_snapshot() && may_have_other_holder(file, self.volume.id(), block)?
+            || !self.volume.is_snapshot()
+                && may_have_other_holder(&self.control(file), self.volume.id(), block)?
         {
             let away = Error::Failed { block, cause: Failure::HolderAway };
             ensure!(self.options.salvage, "{away}; or save the rest with --salvage");
@@ -330,8 +338,8 @@ impl<'a> Export<'a> {
 }
 
 /// Whether a server outside the shard's in-sync set may have the block, and was not declared lost.
-fn may_have_other_holder(file: &ClusterFile, volume: VolumeId, block: u64) -> Result<bool> {
-    let map = Control::new(file).with_timeout(PRIMARY_TIMEOUT).map()?;
+fn may_have_other_holder(control: &Control, volume: VolumeId, block: u64) -> Result<bool> {
+    let map = control.map()?;
     let shard = map.volumes.shard_of(BlockAddr::new(volume, block), map.shards.len());
     let entry = &map.shards[shard.0 as usize];
     let absent = entry.former.iter().filter(|&id| map.servers.standing(id).is_given_up());

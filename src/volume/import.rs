@@ -65,6 +65,12 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
     let losses = accepted_losses(&control)?;
     let volume = control.begin_import(name, image.blocks())?;
     let volume = options.compression.apply(&control, volume)?;
+    let opened = crate::block::open_again(file, &volume);
+    let client = opened.as_ref().ok().map(|it| it.client().clone());
+    let filled = opened.and_then(|it| fill(file, (&volume, &it), image));
+    // Only the node has followed the coordinators meanwhile, and they may all have been replaced.
+    let file = &client.map_or_else(|| file.clone(), |it| it.with_coordinators(file));
+    let control = Control::new(file);
     let check_none_accepted = |contents| {
         ensure!(
             accepted_losses(&control)? == losses,
@@ -72,7 +78,7 @@ pub fn run(options: &Options, file: &ClusterFile, global: &Global) -> Result<()>
         );
         Ok(contents)
     };
-    let contents = fill(file, &volume, image)
+    let contents = filled
         .and_then(check_none_accepted)
         .inspect_err(|_| drop(control.clone().with_timeout(CLEAN_UP).delete_volume(&volume)))
         .with_context(not_imported)?;
@@ -103,8 +109,11 @@ fn accepted_losses(control: &Control) -> Result<Vec<Version>> {
 }
 
 /// Succeeds only if the whole image has passed its checks.
-fn fill(file: &ClusterFile, record: &Volume, mut image: Image) -> Result<Contents> {
-    let volume = crate::block::open_again(file, record)?;
+fn fill(
+    file: &ClusterFile,
+    (record, volume): (&Volume, &onecopy_client::Volume),
+    mut image: Image,
+) -> Result<Contents> {
     let (progress, mut data_blocks) = (progress(Some(image.blocks()))?, 0);
     let mut marked = Vec::new();
     while let Some(batch) = image.next_batch()? {
@@ -123,7 +132,7 @@ fn fill(file: &ClusterFile, record: &Volume, mut image: Image) -> Result<Content
         Image::Backup(backup) => (backup.header().blocks, backup.into_lost_blocks()),
         Image::Raw(raw) => (raw.finish()?, marked),
     };
-    lose(file, &volume, &lost_blocks)?;
+    lose(&volume.client().with_coordinators(file), volume, &lost_blocks)?;
     Ok(Contents { blocks, data_blocks, lost_blocks })
 }
 
