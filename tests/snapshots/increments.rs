@@ -74,6 +74,25 @@ fn a_killed_exports_snapshot_goes_by_itself_and_that_of_a_stalled_one_stays() {
 }
 
 #[test]
+fn a_killed_exports_snapshot_frees_its_space_beside_an_older_one() {
+    let (cluster, big) = with_big_volume();
+    cluster.onecopy("snapshot create big@monday").ok();
+    let (mut killed, _) = stalled_export(&cluster);
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    fill(&big, 1024..1100, 1, Placement::Uncached);
+    eventually("the coordinators delete it", || listed(&cluster)[1].1 == "deleted");
+    eventually("the servers fold it", || {
+        listed(&cluster)[0].2 == Some(76) && listed(&cluster)[1].2 == Some(0)
+    });
+    assert!(raw(&cluster, "big@monday") == image(0..2048, 0));
+
+    // The next export drops its line, even if that is killed too.
+    let (mut killed, _) = stalled_export(&cluster);
+    killed.kill().and_then(|()| killed.wait()).unwrap();
+    assert_eq!(Vec::from_iter(listed(&cluster).into_iter().map(|it| it.1)), ["ready"; 2]);
+}
+
+#[test]
 fn a_base_and_its_increments_equal_a_full_export_across_discards_shrinks_and_failovers() {
     let (mut cluster, db) = filled(3);
     let mut files = String::from("0");

@@ -155,6 +155,7 @@ impl Server {
             shards.tend_links(cx);
             shards.report_disputes(cx);
             shards.tend_repairs(cx);
+            shards.fold_abandoned(cx);
             shards.tick_primaries(cx);
             shards.plan_background(cx);
             shards.pace_census(cx);

@@ -1,5 +1,6 @@
 //! What the shards of one lane share, and what the lanes of one server tell each other.
 
+mod abandoned;
 mod census;
 pub(crate) mod disk_work;
 pub(crate) mod from_lanes;

@@ -6,6 +6,7 @@ use onecopy_wire::lanes::ServerLane;
 use onecopy_wire::map::{ClusterMap, Servers, ShardEntry};
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Time};
 
+use crate::lane::abandoned::Abandoned;
 use crate::lane::census::Census;
 use crate::lane::host::Cx;
 use crate::lane::table::ShardTable;
@@ -26,6 +27,7 @@ pub(crate) struct Shards {
     sharding: Sharding,
     pub leftovers: Leftovers,
     pub(super) census: Census,
+    pub(super) abandoned: Abandoned,
 }
 
 impl Shards {

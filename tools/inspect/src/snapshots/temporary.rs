@@ -24,6 +24,11 @@ impl Snapshots {
     /// Takes one whose name begins with `prefix`.
     pub fn take_temporary(self, volume: &Volume, prefix: &str) -> Result<Temporary, SnapshotError> {
         assert!(prefix.starts_with(Snapshot::TEMPORARY), "only the name marks it as temporary");
+        // Tools that keep dying would otherwise fill the map's list, which no server can shorten.
+        let volumes = self.control.volumes()?;
+        let left =
+            volumes.snapshots_of(volume.id).iter().filter(|it| it.is_temporary() && !it.is_live());
+        let _ = left.map(|it| it.id).try_for_each(|id| self.fold(id).map(drop));
         let name = format!("{prefix}{:016x}", random::number());
         let snapshot = self.take(&[(volume.clone(), name)])?.remove(0);
         let (id, control) = (snapshot.id, self.control.clone().with_timeout(STILL_READING));
