@@ -152,8 +152,12 @@ impl Instance {
     }
 
     fn comes_up(&mut self, site: &Site) -> bool {
+        // Each connection forks two processes, which would take a core from the recovery.
+        let lock = site.path(&format!("data-{}/postmaster.pid", self.port));
+        let is_starting = || fs::read_to_string(&lock).is_ok_and(|it| it.contains("\nstarting"));
         eventually("PostgreSQL takes connections", || {
-            self.has_ended() || run(&mut site.psql(self.port, "postgres", "SELECT")).is_ok()
+            self.has_ended()
+                || !is_starting() && run(&mut site.psql(self.port, "postgres", "SELECT")).is_ok()
         });
         !self.has_ended()
     }

@@ -28,7 +28,7 @@ await_true(reader, "select count(*) = 1000 from orders")
 
 crash(pg)
 shutil.rmtree("pg")
-if not within(20, lambda: oc("snapshot", "rollback", "pg@before", "--yes").returncode == 0):
+if not eventually(lambda: oc("snapshot", "rollback", "pg@before", "--yes").returncode == 0):
     sys.exit("set-up failed: no rollback")
 agent("rebuild", "pg", "pg")
 must("touch", "pg/standby.signal")

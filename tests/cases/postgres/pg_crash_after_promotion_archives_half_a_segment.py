@@ -28,7 +28,7 @@ if not CONTROL:
 
 for n in range(3):
     last = standby.do("checkpoint", "insert into t values (3)", "select pg_walfile_name(pg_switch_wal() - 1)")
-is_archived = within(15, lambda: os.path.exists(f"archive/{last}"))
+is_archived = eventually(lambda: os.path.exists(f"archive/{last}"))
 print("the archive has", *sorted(os.listdir("archive")))
 due = sorted(it for it in os.listdir("standby/pg_wal/archive_status") if it.endswith(".ready"))
 verdict(is_archived, f"left waiting for the archive: {due}")

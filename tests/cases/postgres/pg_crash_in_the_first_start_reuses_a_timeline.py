@@ -24,7 +24,7 @@ def roll_back():
 
 def archives():
     last = pg.do("insert into t values (0)", "select pg_walfile_name(pg_switch_wal())")
-    return int(last[:8], 16), within(15, lambda: os.path.exists(f"pg/pg_wal/archive_status/{last}.done"))
+    return int(last[:8], 16), eventually(lambda: os.path.exists(f"pg/pg_wal/archive_status/{last}.done"))
 
 
 roll_back()

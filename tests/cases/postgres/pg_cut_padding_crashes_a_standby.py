@@ -36,6 +36,6 @@ await_true(primary, f"select last_archived_wal >= '{segment}' from pg_stat_archi
 standby.control("restart", "-t20")
 standby.answers_within(20)
 is_backed_up = run("pg_basebackup", "-p", 5502, "-cfast", "-N", "-D", "backup").returncode == 0
-within(20, lambda: not os.path.exists(f"standby/pg_wal/archive_status/{segment}.ready"))
+eventually(lambda: not os.path.exists(f"standby/pg_wal/archive_status/{segment}.ready"))
 crashes = log_lines(standby, "has been overwritten")
 verdict(is_backed_up and not crashes, f"a backup was taken: {is_backed_up}; crashes: {crashes[:1]}")

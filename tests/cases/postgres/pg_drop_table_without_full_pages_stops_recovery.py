@@ -32,7 +32,7 @@ ended = len(log_lines(pg, "checkpoint complete"))
 pg.do(every("insert into old.t%s values (4)"))
 
 dropper = spawn("drop", "psql", "-p", pg.port, "-c", "drop schema old cascade", **nobody())
-(backend,) = within(10, lambda: pg.child("DROP SCHEMA"))
+(backend,) = eventually(lambda: pg.child("DROP SCHEMA"))
 while os.path.getsize(files[0]) and os.path.getsize(files[-1]):
     pass
 os.kill(backend, signal.SIGSTOP)

@@ -41,7 +41,7 @@ standby.do("insert into t values (0)")
 must("cp", f"standby/pg_wal/{segment}", segment)
 lose_host(standby)
 
-within(10, lambda: oc("volume", "detach", "standby", "--take-over").returncode == 0)
+eventually(lambda: oc("volume", "detach", "standby", "--take-over").returncode == 0)
 node = Node("standby")
 assert CONTROL or tear(int(lsn)), "set-up failed: the volume lacks the record"
 if not standby.control("start"):

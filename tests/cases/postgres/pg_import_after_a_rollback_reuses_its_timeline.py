@@ -48,6 +48,6 @@ try:
 except subprocess.TimeoutExpired:
     pass
 last = pg.do("select pg_logical_emit_message(false, '', '')", "select pg_walfile_name(pg_switch_wal())").split()[-1]
-if not within(20, lambda: os.path.exists(f"pg/pg_wal/archive_status/{last}.done")):
+if not eventually(lambda: os.path.exists(f"pg/pg_wal/archive_status/{last}.done")):
     faults.append("the archive stops at " + pg.do("select last_failed_wal from pg_stat_archiver"))
 verdict(not faults, "; ".join(faults) or "the archive goes on, and the old standby confirms nothing")

@@ -2,7 +2,7 @@
 Must hold (PG1): it comes back both times, as on files. Usage: SCRIPT BINARY PG_PREFIX [control].
 With `control` that is a plain directory. FILES=1 uses no volume."""
 
-from pg_replicas import new_volume, small_cluster, within
+from pg_replicas import eventually, new_volume, small_cluster
 from pg_sessions import *
 
 small_cluster()
@@ -14,8 +14,8 @@ if not CONTROL:
 pg.do("create table t as select generate_series(1, 50000) order by random()", "checkpoint")
 session = Session()
 os.kill(int(session("select pg_backend_pid()")), signal.SIGKILL)
-within(10, lambda: log_lines(pg, "reinitializing"))
-recovers = within(15, lambda: run("pg_isready", "-p5501", "-t2").returncode == 0)
+eventually(lambda: log_lines(pg, "reinitializing"))
+recovers = eventually(lambda: run("pg_isready", "-p5501", "-t2").returncode == 0)
 pg.control("stop", "-t10")
 starts = pg.control("start")
 print(*log_lines(pg, "cannot remove")[:1])

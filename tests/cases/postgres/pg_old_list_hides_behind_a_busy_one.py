@@ -11,7 +11,7 @@ ENTRY = struct.pack("<4I", 0, 9, 0, 4 << 28)
 
 def stop_and_open():
     pg.control("stop")
-    within(10, lambda: oc("volume", "detach", "pg", "--take-over").returncode == 0)
+    eventually(lambda: oc("volume", "detach", "pg", "--take-over").returncode == 0)
     return Node("pg")
 
 

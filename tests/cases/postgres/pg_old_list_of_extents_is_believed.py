@@ -12,7 +12,7 @@ def make_tables(first, count):
 
 
 def take_list():
-    within(10, lambda: oc("volume", "detach", "pg", "--take-over").returncode == 0)
+    eventually(lambda: oc("volume", "detach", "pg", "--take-over").returncode == 0)
     return oc("read", "pg", SECOND_LIST, check=True).stdout
 
 

@@ -26,7 +26,7 @@ restored = copy_of(old, "restored", 5503, on_volume=False, settings=restoring)
 
 must("touch", "slow")
 old.do("insert into t select generate_series(1, 100)", "select pg_switch_wal()")
-assert within(20, lambda: os.path.exists("busy")), "set-up failed: the archiver is idle"
+assert eventually(lambda: os.path.exists("busy")), "set-up failed: the archiver is idle"
 load = "select pg_sleep(1), pg_logical_emit_message(true, 'load', repeat('x', 20000000))"
 spawn("load", "psql", "-p", 5501, "-c", load, **nobody())
 time.sleep(0.7)

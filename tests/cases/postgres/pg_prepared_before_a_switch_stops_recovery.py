@@ -25,8 +25,13 @@ if "stock" in sys.argv:
     restored.prefix = shutil.copytree(PREFIX, f"{DIR}/stock")
     shutil.copy(f"{PREFIX}/../stock-postgres", "stock/bin/postgres")
 must("touch", "restored/recovery.signal")
-for attempt in range(3):
-    restored.control("start")
-    if within(6, lambda: restored.ask("select count(*) from t where not pg_is_in_recovery()") == "2"):
-        verdict(attempt == 0, f"start {attempt + 1} has recovered both commits")
-verdict(False, "three starts have failed:\n" + "\n".join(log_lines(restored, "ERROR", "checkpoint request")))
+
+
+def has_recovered():
+    return restored.ask("select count(*) from t where not pg_is_in_recovery()") == "2"
+
+
+restored.control("start")
+eventually(lambda: has_recovered() or not os.path.exists("restored/postmaster.pid"))
+failures = log_lines(restored, "ERROR", "checkpoint request")
+verdict(has_recovered() and not failures, "\n".join(failures) or f"it has recovered both commits: {has_recovered()}")

@@ -23,4 +23,4 @@ for name in os.listdir("archive"):
     if not os.path.exists(f"standby/pg_wal/{name}"):
         must("cp", f"archive/{name}", "standby/pg_wal")
 standby.control("start")
-verdict(within(10, lambda: standby.ask("select count(*) from t") == "2"), str(log_lines(standby, "FATAL", "PANIC")[:3]))
+verdict(eventually(lambda: standby.ask("select count(*) from t") == "2"), str(log_lines(standby, "FATAL", "PANIC")[:3]))

@@ -17,7 +17,7 @@ os.kill(shipper, signal.SIGSTOP)
 primary.do("insert into t values (2); select pg_logical_emit_message(true, '', 'later words')")
 path = "standby/pg_wal/" + primary.do("select pg_walfile_name(pg_current_wal_lsn())")
 with open(path, "r+b", buffering=0) as file:
-    if not within(20, lambda: b"later words" in os.pread(file.fileno(), 16 << 20, 0)):
+    if not eventually(lambda: b"later words" in os.pread(file.fileno(), 16 << 20, 0)):
         sys.exit("set-up failed: the record did not arrive")
     if not CONTROL:
         os.pwrite(file.fileno(), b"rot", file.read().index(b"later words"))

@@ -13,7 +13,7 @@ import threading
 def hold_up(pid, call):
     """Its next such system call takes until the tracer ends."""
     tracer = spawn(call, "strace", "-p", pid, "-e", f"trace={call}", "-e", f"inject={call}:delay_enter=60s")
-    within(10, lambda: "attached" in last_words(call, 9))
+    eventually(lambda: "attached" in last_words(call, 9))
     return tracer
 
 

@@ -34,7 +34,7 @@ saving = in_background("alter system set work_mem = '5MB'")
 with open(pipe, "w"):
     before = os.stat(state := f"{pg.name}/pg_replslot/feed/state").st_ino
     in_background(CHANGES)
-    assert within(20, lambda: os.stat(state).st_ino != before), "set-up failed: the slot stays"
+    assert eventually(lambda: os.stat(state).st_ino != before), "set-up failed: the slot stays"
     os.remove(pipe), must("mkfifo", pipe)
 saving.wait()
 lose_host(pg, "pg")

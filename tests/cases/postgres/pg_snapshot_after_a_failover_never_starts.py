@@ -20,7 +20,7 @@ pg.do("select pg_promote()", "vacuum old", "truncate old", "drop table old")
 oc("snapshot", "create", "pg@before", check=True)
 crash(pg)
 shutil.rmtree("pg")
-if not CONTROL and not within(20, lambda: oc("snapshot", "rollback", "pg@before", "--yes").returncode == 0):
+if not CONTROL and not eventually(lambda: oc("snapshot", "rollback", "pg@before", "--yes").returncode == 0):
     sys.exit("set-up failed: no rollback")
 agent("rebuild", "pg", "pg")
 if not (pg.control("start") or pg.control("start")):

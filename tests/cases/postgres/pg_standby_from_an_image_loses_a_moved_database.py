@@ -9,7 +9,7 @@ primary = Postgres("primary", 5501, new_volume("primary"), "wal_keep_size = 1GB"
 primary.do("create database app", "set allow_in_place_tablespaces = on", "create tablespace fast location ''")
 primary.do("create table t as select generate_series(1, 1000) n", "checkpoint", db="app")
 crash(primary)
-assert within(10, lambda: oc("volume", "detach", "primary").returncode == 0), "set-up failed: it stays attached"
+assert eventually(lambda: oc("volume", "detach", "primary").returncode == 0), "set-up failed: it stays attached"
 oc("volume", "export", "primary", "image", check=True)
 oc("volume", "import", "standby", "image", check=True)
 primary.start().do("alter database app set tablespace fast", "create table later ()")

@@ -8,7 +8,7 @@ from pg_rotting import *
 
 def follows(rows):
     primary.start().do("insert into t values (1)")
-    if not within(10, lambda: standby.ask("select count(*) from t") == str(rows)):
+    if not eventually(lambda: standby.ask("select count(*) from t") == str(rows)):
         verdict(False, log_lines(standby, "FATAL")[-1:])
 
 

@@ -42,7 +42,7 @@ place = ["--cluster", "cluster.toml", "--volume", "reports", "reports"]
 print(must("onecopy-postgres-agent", "rebuild", *place, "--standby-of", primary, "--slot", "reports"), end="")
 standby = Postgres("reports", 5502, fresh=False).start()
 pg.do("insert into t values (2)")
-follows = within(10, lambda: standby.ask("select count(*) from t") == "2")
+follows = eventually(lambda: standby.ask("select count(*) from t") == "2")
 print(*log_lines(standby, "recovery stopping", "selected new timeline")[-2:], sep="\n")
 wrote = standby.ask("insert into t values (3) returning n")
 verdict(follows, f"the standby has {standby.ask('select array_agg(n) from t')} of {{1,2}}, and a write to it gave: {wrote}")

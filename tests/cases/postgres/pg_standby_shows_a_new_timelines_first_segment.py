@@ -32,6 +32,6 @@ if not FILES:
 os.rename("archive", "gone")
 if not standby.control("start", "-t20"):
     verdict(False, f"it does not start: {log_lines(standby, 'FATAL', 'PANIC')[-1:]}")
-within(5, lambda: standby.ask("select count(*) from t") == "100")
+eventually(lambda: standby.ask("select count(*) from t") == "100")
 rows = standby.ask("select count(*) from t")
 verdict(rows == "100", f"it has {rows} of the 100 rows that it had shown")

@@ -44,7 +44,7 @@ os.remove(f"standby/pg_wal/{first}"), os.remove("standby/pg_wal/00000002.history
 if "replace" in sys.argv:
     must("cp", "other/pg_wal/00000002.history", "standby/pg_wal")
 standby.start()
-follows = within(10, lambda: standby.ask("select count(*) from t") == "3")
+follows = eventually(lambda: standby.ask("select count(*) from t") == "3")
 own, true = (open(f"{it}/pg_wal/00000002.history").read().split()[1] for it in ["standby", "other"])
 print(*log_lines(standby, "FATAL")[-1:])
 verdict(
