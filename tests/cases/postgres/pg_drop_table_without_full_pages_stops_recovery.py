@@ -1,11 +1,14 @@
 """With full_page_writes = off, a schema of 2,000 tables is dropped while an ordinary, spread checkpoint runs. The commit throws the dirty
-pages of all those tables away, and then frees the tables one by one. Its backend is held up in that (SIGSTOP), the checkpoint ends
+pages of all those tables away, and then frees the tables one by one. Its backend is held up in that, the checkpoint ends
 without those pages, and PostgreSQL crashes. Recovery replays a table's later WAL on a page that is too old. This is 2501 with no
 DROP DATABASE: TRUNCATE, VACUUM FULL and a rollback end in the same call.
 Must hold: the instance starts, and the other table has every commit.
 Usage: SCRIPT BINARY PG_PREFIX [control]. With `control`, full pages stay on."""
 
 from pg_replicas import *
+from pg_sessions import PQ, Session
+
+import threading
 
 small_cluster()
 settings = f"""shared_buffers = 256MB
@@ -31,11 +34,10 @@ while not log_lines(pg, "checkpoint starting: wal"):
 ended = len(log_lines(pg, "checkpoint complete"))
 pg.do(every("insert into old.t%s values (4)"))
 
-dropper = spawn("drop", "psql", "-p", pg.port, "-c", "drop schema old cascade", **nobody())
-(backend,) = eventually(lambda: pg.child("DROP SCHEMA"))
-while os.path.getsize(files[0]) and os.path.getsize(files[-1]):
-    pass
-os.kill(backend, signal.SIGSTOP)
+dropper = Session(pg.port)
+hold_up(dropper("select pg_backend_pid()"), "truncate", after=1)
+threading.Thread(target=PQ.PQexec, args=(dropper.link, b"drop schema old cascade"), daemon=True).start()
+await_call("truncate", after=1)
 print(sum(os.path.getsize(it) > 0 for it in files), "tables were yet to be freed")
 if len(log_lines(pg, "checkpoint complete")) > ended:
     sys.exit("set-up failed: the checkpoint has ended already")

@@ -9,19 +9,6 @@ from pg_sessions import PQ, Session
 
 import threading
 
-
-def hold_up(pid, call):
-    """Its next such system call takes until the tracer ends."""
-    tracer = spawn(call, "strace", "-p", pid, "-e", f"trace={call}", "-e", f"inject={call}:delay_enter=60s")
-    eventually(lambda: "attached" in last_words(call, 9))
-    return tracer
-
-
-def await_call(call):
-    if not within(40, lambda: call + "(" in last_words(call, 9)):
-        sys.exit(f"set-up failed: no {call}")
-
-
 small_cluster()
 settings = f"""shared_buffers = 256MB
 max_wal_size = 200MB
