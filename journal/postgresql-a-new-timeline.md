@@ -8,7 +8,7 @@ all without an error: bugs 2503, 2508, 3002, 3003 and 3402. PostgreSQL's own ans
 The skeleton already named its volume. It now also has the map's count of rollbacks and a sum of the accepted losses, in a trailer that 0.6.0 passes over. The skeleton goes back with the volume, and the map does not.
 The start decides, and not `rebuild`, so WAL and signal files can still be brought. For a skeleton of an earlier release only `rebuild` can tell, and it leaves its verdict in `onecopy_run`. So an upgrade in place begins no timeline.
 
-The same trailer says that a timeline is owed, until `pg_control` names a later one. One write of the head stores it with the new counts, so a kill leaves both or neither.
+The same trailer says that a timeline is owed, until `pg_control` shows that a recovery has ended on a later one. One write of the head stores it with the new counts, so a kill leaves both or neither.
 
 ## Making PostgreSQL begin one
 
@@ -35,7 +35,7 @@ Two rollbacks to one snapshot find the same volume, so both would choose timelin
 | **Keep the highest timeline in the map** | Chosen. It was first put off, as it needs a new order that a node may give, and the coordinators at each promotion. But all calls wait without those anyway. |
 
 The order raises a counter to at least a number, and says what it was before. The counter is named by the system identifier, which standbys, backups and imports share.
-PostgreSQL asks for the number that it would take, and goes on past the answer until it gets one. That comes before the timeline's first byte, so a crash, a frozen process or a repeated order only leaves a number unused.
+An instance that has gone back asks for the number that it would take, and goes on past the answer until it gets one. Any other promotion did so too at first, which spoiled `pg_receivewal`'s archives ([4350](bugs/4350-a-passed-timeline-cut-a-recovery-short.md)). It now only tells its number. That comes before the timeline's first byte, so a crash, a frozen process or a repeated order only leaves a number unused.
 A start, a standby that follows another's timeline, and an instance that runs through the finalize ([4241](bugs/4241-a-timeline-from-before-the-finalize-was-reused.md)) raise it too. A copy that is about to get a new identity does not, or each staging clone would cost the original a stand-in.
 
 Each volume has one line in the map, and a counter's value is the highest of its lines. A table by identifier was simpler, but any credential could have filled it.
@@ -56,6 +56,7 @@ That lost a segment of which the archive had half ([4105](bugs/4105-half-a-copy-
 ## Logical replication
 
 It ignores timelines. Slots are invalidated and not dropped, as Patroni would make a missing one again, and its consumer would go on.
+That was first done at the end of recovery, which a standby may never reach or may get round ([4351](bugs/4351-a-standby-hid-that-it-had-gone-back.md)). The agent now does it at the first start.
 Subscriptions cannot be disabled before the launcher starts, as that needs a database. Setting `max_logical_replication_workers = 0` for every instance would make a later `CREATE SUBSCRIPTION` do nothing.
 So it is set only if `pg_subscription` has a page, and the launcher reads the file again when it starts.
 

@@ -1,4 +1,4 @@
-//! No copy of an instance begins a timeline that another has used in its cluster, though no archive tells.
+//! No instance that has gone back begins a timeline that another has used in its cluster, though no archive tells.
 
 use rustix::process::Signal;
 
@@ -98,7 +98,7 @@ fn a_rollback_passes_one_that_the_instance_has_only_followed() {
 
 #[test]
 #[ignore = "needs PostgreSQL"]
-fn a_standby_of_the_undone_history_passes_the_rollbacks_and_its_own_standby_follows() {
+fn a_standby_that_has_not_gone_back_passes_no_number_and_its_own_standby_follows() {
     const THIRD: u16 = FIRST + 2;
     let (site, postgres) = primary();
     site.sql("CREATE TABLE undone ()");
@@ -117,7 +117,8 @@ fn a_standby_of_the_undone_history_passes_the_rollbacks_and_its_own_standby_foll
     let _postgres = roll_back(&site, postgres);
     assert_eq!(site.sql(TIMELINE), "2");
 
-    assert_eq!(promote(&site), "3");
+    // pg_receivewal would fetch no history for a number that is passed.
+    assert_eq!(promote(&site), "2");
     ok(&mut site.psql(SECOND, "db", "INSERT INTO undone DEFAULT VALUES"));
     let rows = || ok(&mut site.psql(THIRD, "db", "SELECT count(*) FROM undone"));
     eventually("its standby has the row", || rows() == "1");

@@ -1,7 +1,8 @@
 /*
  * Begins a new timeline when the volume has gone back.  Archives, standbys and backups may
  * have WAL of the history that was abandoned, and tell two histories apart only by timelines.
- * Logical replication does not even do that, so it is stopped in both directions.
+ * Logical replication does not even do that.  The agent invalidates the slots, and this stops
+ * the subscriptions.
  */
 #include "postgres.h"
 
@@ -14,7 +15,6 @@
 #include "access/xlogrecovery.h"
 #include "catalog/pg_subscription_d.h"
 #include "catalog/pg_tablespace_d.h"
-#include "replication/slot.h"
 #include "replication/walreceiver.h"
 #include "storage/fd.h"
 #include "utils/guc.h"
@@ -148,23 +148,24 @@ prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end)
 	Branch		branch = onecopy_branch(agent);
 	char		segment[MAXFNAMELEN];
 
-	/* A standby that got more WAL from a server has caught up with a history that others share. */
+	if (branch.parent != 0)
+		mark_due_files();
+
+	/*
+	 * A standby that got more WAL from a server has caught up with a history that others share.
+	 * It passes no number that PostgreSQL would take: pg_receivewal fetches no stand-in, and a
+	 * recovery from its files would end at the gap with no error.
+	 */
 	if (branch.parent == 0 || (end > branch.end && has_streamed_past(branch.end)))
 	{
-		claim_timeline(parent, findNewestTimeLine(parent) + 1, end);
+		WAIT_FOR(WAIT_SYNC, onecopy_claim_timeline(agent, findNewestTimeLine(parent) + 1));
 		return;
 	}
 	ereport(LOG, errmsg("onecopy: the volume has gone back to %X/%X, or is a copy, so a new timeline begins",
 						LSN_FORMAT_ARGS(end)));
-	/* That cause is the one that takes every logical slot. */
-	if (InvalidateObsoleteReplicationSlots(RS_INVAL_WAL_LEVEL, 0, InvalidOid, InvalidTransactionId))
-		ereport(WARNING,
-				errmsg("onecopy: logical slots are invalid, as their consumers may be past the point that the volume went back to"),
-				errhint("Drop them, and give each consumer a new slot and a new copy of the data."));
 	if (may_have_subscriptions())
 		stop_subscriptions();
 	claim_timeline(parent, pass_used_timelines(parent, branch.least, end), end);
-	mark_due_files();
 
 	/* An earlier branch may have archived it as partial.  The new timeline starts with a copy. */
 	XLogFileName(segment, last, end / wal_segment_size, wal_segment_size);

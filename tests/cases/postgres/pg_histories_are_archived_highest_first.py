@@ -1,4 +1,4 @@
-"""Two standbys are promoted for drills, with archiving off. A third is then promoted for real, and passes their timelines.
+"""Two standbys are rolled back and promoted for drills, with archiving off. So is a third for real, and passes their timelines.
 Must hold: its own history reaches the archive first, then the stand-ins from the highest down, and then its segments.
 So whoever reads the archive meanwhile never takes a stand-in for the latest timeline.
 Usage: SCRIPT BINARY PG_PREFIX [lost]. With `lost` the archive is away until the promoted standby has lost its host."""
@@ -8,13 +8,15 @@ from pg_replicas import *
 small_cluster()
 must("mkdir", "archive")
 pg = Postgres("pg").start()
-for name in "drill", "second-drill":
-    drill = copy_of(pg, name, 5504, "-R").start()
-    await_true(drill, "select pg_promote()")
-    drill.control("stop")
+drills = [copy_of(pg, name, 5504, "-R") for name in ("drill", "second-drill")]
 archiving = f"archive_mode = on\narchive_command = 'echo %f >> {DIR}/archive/order'"
 standby = copy_of(pg, "standby", 5502, "-R", settings=archiving).start()
 pg.control("stop")
+for drill in drills:
+    go_back(drill.start())
+    await_true(drill, "select pg_promote()")
+    drill.control("stop")
+go_back(standby)
 
 if is_lost := "lost" in sys.argv[3:]:
     os.rename("archive", "away")

@@ -1,4 +1,4 @@
-"""One standby was promoted for a drill, with archiving off, and thrown away. Later the primary is lost and another standby is promoted.
+"""One standby was promoted for a drill, with archiving off, and thrown away. Later the primary is lost and another standby is rolled back and promoted.
 A third standby, on files, follows the archive. Archiving a file takes a second.
 Must hold (PG8): the third follows the new primary, as with stock PostgreSQL.
 Usage: SCRIPT BINARY PG_PREFIX [control]. With `control` there was no drill. With `files` the promoted standbys have no volumes."""
@@ -22,6 +22,8 @@ third = copy_of(pg, "third", 5503, "-R", on_volume=False).start()
 pg.do("insert into t values (2)")
 catch_up(standby, pg), catch_up(third, pg)
 pg.control("stop")
+if on_volume:
+    go_back(standby)
 standby.do("select pg_promote()", "insert into t values (3)")
 last = standby.do("select pg_walfile_name(pg_switch_wal())")
 within(40, lambda: os.path.exists(f"archive/{last}")) or sys.exit("set-up failed: " + last_words("standby", 6))

@@ -26,6 +26,8 @@ const TRACKS_COMMITS: usize = 200;
 const CHECKSUM: usize = 288;
 /// The states after a clean stop of a primary and of a standby.
 const SHUT_DOWN: [u32; 2] = [1, 2];
+/// Those of a standby, or of a recovery from an archive, that has stopped and that runs.
+const ARCHIVE_RECOVERY: [u32; 2] = [2, 5];
 
 pub const OTHER_DATA: &str = "it holds other data; make a new one with `onecopy volume create`";
 
@@ -55,6 +57,10 @@ impl Head {
 
     pub fn is_shut_down(&self) -> bool {
         SHUT_DOWN.contains(&u32::from_ne_bytes(self.control_field(STATE)))
+    }
+
+    pub fn is_in_archive_recovery(&self) -> bool {
+        ARCHIVE_RECOVERY.contains(&u32::from_ne_bytes(self.control_field(STATE)))
     }
 
     pub fn is_stopped_primary(&self) -> bool {

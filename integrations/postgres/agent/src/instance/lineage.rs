@@ -28,14 +28,15 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// That of a run which begins now. The volume's WAL `ends` on this timeline, at this LSN.
+    /// That of a run which begins now, and whether the volume has gone back since the last.
+    /// Its WAL ends on this timeline, at this LSN.
     pub fn next(
         skeleton: &Skeleton,
         head: &Head,
         run: &Run,
         (map, losses): (&ClusterMap, &Losses),
         (timeline, end): (u32, u64),
-    ) -> Self {
+    ) -> (Self, bool) {
         let old = skeleton.lineage.unwrap_or_default();
         let losses = losses.values().map(|it| u128::from(it.0)).sum();
         let is_home = skeleton.home == Some(run.volume);
@@ -62,21 +63,24 @@ impl Lineage {
             let parent = timeline.max(head.latest_timeline());
             branch = Branch { parent, least: parent.max(branch.least) + steps as u32, end };
         }
-        Self {
+        let this = Self {
             rollbacks: run.rollbacks,
             losses,
             branch: (branch.parent, branch.least, branch.end),
             is_separating: old.is_separating || run.origin.is_separating,
-        }
+        };
+        (this, steps > 0)
     }
 
-    /// It is owed until `pg_control` names a later timeline, so no crash makes a start forget it.
+    /// It is owed until `pg_control` shows that a recovery has ended on a later timeline, so no crash
+    /// makes a start forget it. One that a standby has only replayed may be of the abandoned history.
     pub fn owed(&self, head: &Head) -> Branch {
         let (parent, least, end) = self.branch;
-        if head.latest_timeline() > parent {
+        let latest = head.latest_timeline();
+        if parent == 0 || latest > parent && !head.is_in_archive_recovery() {
             Branch::default()
         } else {
-            Branch { parent, least, end }
+            Branch { parent: parent.max(latest), least, end }
         }
     }
 }

@@ -1,24 +1,45 @@
-//! Tells from a data directory's files whether a new timeline would stop logical replication.
+//! Logical replication ignores timelines, so it must stop when the volume has gone back.
 
 use std::fs;
 
 use anyhow::{Context, Result};
+use onecopy_os::durable;
 
 use super::layout::{SLOTS, children, unless_missing};
-use super::slot::State;
+use super::slot::{self, State};
 
 /// It has a magic number and a count, and then the OID and the file's number of each shared catalog.
 const CATALOGS: &str = "global/pg_filenode.map";
 const PG_SUBSCRIPTION: u32 = 6100;
 
 pub fn is_in_use() -> Result<bool> {
-    for slot in children(SLOTS)? {
-        let bytes = unless_missing(fs::read(format!("{slot}/state"))).context(slot)?;
-        if bytes.and_then(|it| State::decode(&it)).is_some_and(|it| it.is_logical) {
-            return Ok(true);
+    Ok(!logical_slots()?.is_empty() || may_have_subscriptions()?)
+}
+
+/// It cannot wait for the end of recovery, as a standby serves its slots before that.
+pub fn invalidate_slots() -> Result<()> {
+    for (path, mut bytes) in logical_slots()? {
+        if slot::invalidate(&mut bytes) {
+            durable::replace(path.as_ref(), &bytes, 0o640).context(path.clone())?;
+            crate::log(format_args!(
+                "the logical slot of {path} is invalid, as its consumer may be past the point that the \
+                 volume went back to; drop it, and give the consumer a new slot and a new copy of the data"
+            ));
         }
     }
-    may_have_subscriptions()
+    Ok(())
+}
+
+/// The path and the contents of each one's file.
+fn logical_slots() -> Result<Vec<(String, Vec<u8>)>> {
+    let mut found = Vec::new();
+    for slot in children(SLOTS)? {
+        let path = format!("{slot}/state");
+        let bytes = unless_missing(fs::read(&path)).context(slot)?;
+        let is_logical = |it: &Vec<u8>| State::decode(it).is_some_and(|it| it.is_logical);
+        found.extend(bytes.filter(is_logical).map(|it| (path, it)));
+    }
+    Ok(found)
 }
 
 /// Rows that were deleted count too, as for the start that turns them off.

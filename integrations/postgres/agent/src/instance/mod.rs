@@ -133,10 +133,15 @@ impl Instance {
             wal::restore(&mut blocks, &claim.outside, &head, &skeleton, needs, random::number())?;
         skeleton.forget_unused_segments();
         deleted.redo_edits_of_histories(&head, if kept.saw_stop { &histories } else { &[] })?;
+        let wal_end = (log.found.0, log.found.1.end);
+        let (lineage, has_gone_back) =
+            Lineage::next(&skeleton, &head, &run, (&map, &losses), wal_end);
+        // The first save stores this together with the lineage, so a kill leaves both or neither.
+        if has_gone_back {
+            logical::invalidate_slots()?;
+        }
         let seals = Arc::new(log.seals);
         let register = Arc::new(Register::take_stock(channel, Arc::clone(&seals))?);
-        let wal_end = (log.found.0, log.found.1.end);
-        let lineage = Lineage::next(&skeleton, &head, &run, (&map, &losses), wal_end);
         channel.branch().set(lineage.owed(&head));
         channel.wal().set_found(log.found.0, log.found.1);
         channel.wal().backlog.raise(log.backlog.end());

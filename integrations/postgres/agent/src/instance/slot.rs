@@ -4,7 +4,10 @@ use super::layout::SNAPSHOTS;
 
 const DATABASE: usize = 80;
 const RESTART: usize = 96;
+const INVALIDATED: usize = 104;
 const CONFIRMED: usize = 112;
+/// `RS_INVAL_WAL_LEVEL`, the cause that PostgreSQL has for taking every logical slot.
+const NO_LOGICAL_WAL: u32 = 3;
 
 pub struct State {
     pub is_logical: bool,
@@ -32,6 +35,17 @@ impl State {
     pub fn may_start_from(&self, path: &str) -> bool {
         snapshot_lsn(path).is_some_and(|it| (self.restart..=self.confirmed).contains(&it))
     }
+}
+
+/// Says whether the file, which must be whole, was that of a valid slot.
+pub fn invalidate(bytes: &mut [u8]) -> bool {
+    let was_valid = bytes[INVALIDATED..][..4] == [0; 4];
+    if was_valid {
+        bytes[INVALIDATED..][..4].copy_from_slice(&NO_LOGICAL_WAL.to_ne_bytes());
+        let checksum = onecopy_wire::crc32c(&bytes[8..]);
+        bytes[4..8].copy_from_slice(&checksum.to_ne_bytes());
+    }
+    was_valid
 }
 
 pub fn is_snapshot(path: &str) -> bool {
