@@ -60,7 +60,7 @@ impl Pair {
         let (mut here, mut there) = (lister(&self.file)?, lister(&other)?);
         let (base, losses) = (here.base(id)?.ok_or(Failure::Doubtful)?, there.losses());
         let changes = match &pairing.bases {
-            Some(bases) => self.changes(bases, &base, previous, [&mut there, &mut here])?,
+            Some(bases) => self.changes(bases, &base, previous, &mut here)?.map(Some),
             None => Ok(None),
         };
         let changed = match (changes, full) {
@@ -76,7 +76,15 @@ impl Pair {
                 None
             }
         };
-        self.replica.grow(blocks)?;
+        if blocks > replica.blocks {
+            self.replica.grow(blocks)?;
+            there = lister(&other)?;
+        }
+        // A growth first ends any shrink, so only now are all of the replica's discards listed.
+        let changed = match changed.zip(pairing.bases.as_ref()) {
+            Some((changed, [own, _])) => there.changed_since(own)?.ok().map(|own| own | changed),
+            None => None,
+        };
         let is_full = changed.is_none();
         let mut changed = match changed {
             Some(changed) => changed,
@@ -139,14 +147,14 @@ impl Pair {
         Ok(Round { name: replica.name, taken_at, blocks, sent_blocks: changed.len(), seconds })
     }
 
-    /// What either has changed since their bases. `None` if the replica cannot tell.
+    /// What the source has changed since its base.
     fn changes(
         &self,
         [own, sources]: &[Base; 2],
         present: &Base,
         previous: Option<&Snapshot>,
-        [replica, source]: [&mut Lister; 2],
-    ) -> Result<Result<Option<RoaringTreemap>, Ahead>> {
+        source: &mut Lister,
+    ) -> Result<Result<RoaringTreemap, Ahead>> {
         // A restore vouches for the moment only if it had the latest map.
         let is_vouched_for = previous.is_some_and(|it| it.state == SnapshotState::Named);
         if !is_vouched_for && self.replica.control.mark(Some(own.mark))?.is_none() {
@@ -162,15 +170,12 @@ impl Pair {
         if sources.cuts.is_empty() {
             sources.cuts = vec![Version(u64::MAX); present.cuts.len()];
         }
-        Ok(match source.changed_since(&sources)? {
-            Ok(changed) => Ok(replica.changed_since(own)?.ok().map(|own| own | changed)),
-            Err(why) => Err(Ahead {
-                why: format!(
-                    "{why} the last round, so the replica may have writes that this cluster lacks"
-                ),
-                way_on: "promote it",
-            }),
-        })
+        Ok(source.changed_since(&sources)?.map_err(|why| Ahead {
+            why: format!(
+                "{why} the last round, so the replica may have writes that this cluster lacks"
+            ),
+            way_on: "promote it",
+        }))
     }
 }
 
