@@ -15,10 +15,9 @@ use crate::consensus::PEER_TIMEOUT;
 use crate::framed::{Ended, Framed, unless_displaced};
 use crate::ledger::Ledger;
 use crate::node::Node;
+use crate::older_tools::{Proofs, Tool};
 use crate::permits::Permit;
-use crate::{
-    builds, bundles, deciding, floors, folds, older_tools, signs_of_life, succession, tunnels,
-};
+use crate::{builds, bundles, deciding, floors, folds, signs_of_life, succession, tunnels};
 
 const OWN_CONNECTION: &str = "it needs its own connection";
 
@@ -41,7 +40,7 @@ pub async fn serve(
             return bundles::serve(node, framed).await;
         }
         let answer =
-            carry_out(node, framed.version(), call, admitted).await.unwrap_or_else(|reason| {
+            carry_out(node, Tool::of(framed), call, admitted).await.unwrap_or_else(|reason| {
                 tunnels::offer(node, framed).map_or(Answer::TryAgain(reason), Answer::Follows)
             });
         framed.reply(answer).await?;
@@ -69,17 +68,17 @@ pub fn answer_on_link<'a>(
         }
         Ok(admitted) => Ok((call, admitted)),
     };
-    let spoken = framed.version();
+    let tool = Tool::of(framed);
     let answered = async move {
         let (call, admitted) = allowed?;
-        carry_out(node, spoken, call, admitted).await
+        carry_out(node, tool, call, admitted).await
     };
     answered.map(|it| it.unwrap_or_else(Answer::TryAgain))
 }
 
 async fn carry_out(
     node: &Node,
-    spoken: ClusterVersion,
+    tool: Tool,
     mut call: Call,
     admitted: Admitted,
 ) -> Result<Answer, String> {
@@ -88,14 +87,17 @@ async fn carry_out(
         admitted.pass_over();
         return Err(node.why_not_leading());
     }
-    let allowed =
-        older_tools::restrict(node.machine.ledger.borrow().state.map(), spoken, &mut call);
+    let restricted = tool.restrict(node.machine.ledger.borrow().state.map(), &mut call);
+    let allowed = restricted.and_then(|proofs| match (&call, proofs) {
+        (Call::Execute(order), Proofs::Needed) => folds::check(node, &order.action),
+        _ => Ok(()),
+    });
     let answer = match allowed {
         Ok(()) => answer(node, call).await,
         Err(refusal) => Ok(Answer::Executed(Err(refusal))),
     };
     admitted.end(&answer);
-    answer.map(|it| older_tools::readable(spoken, it))
+    answer.map(|it| tool.readable(it))
 }
 
 pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
@@ -173,9 +175,6 @@ pub async fn answer(node: &Node, call: Call) -> Result<Answer, String> {
         // Without a reign the map may not be formed yet.
         Call::Execute(_) if node.reign.borrow().is_none() => Err(node.why_not_leading()),
         Call::Execute(order) => {
-            if let Err(refusal) = folds::check(node, &order.action) {
-                return Ok(Answer::Executed(Err(refusal)));
-            }
             // The tool then looks again, and says who runs.
             if !signs_of_life::mute(node, &order).await? {
                 return Ok(Answer::Executed(Err(Refusal::Stale)));

@@ -65,10 +65,10 @@ pub(super) fn check_drop(map: &ClusterMap, volume: VolumeId, id: VolumeId) -> Re
     let Some(dropped) = all.iter().find(|it| it.id == id && !it.is_live()) else { return Ok(()) };
     let mut parents = map.volumes.clones.0.values().filter_map(|it| it.parent);
     let is_read_through = parents.any(|it| it.volume == volume && it.snapshot < id);
-    // A disk that left before the snapshot began has nothing of it, so an outage piles none up.
-    let may_have_it = |it: &ShardEntry| {
-        it.may_have_old_copy() && it.unprotected_since.is_none_or(|at| at >= dropped.taken_at)
-    };
+    // A disk that left before the snapshot began has nothing of it, so an outage piles none up. A move
+    // would, and needs no wait: it leaves two disks in sync that have both folded.
+    let may_have_it =
+        |it: &ShardEntry| it.unprotected_since.is_some_and(|at| at >= dropped.taken_at);
     match is_read_through && map.shards.iter().any(may_have_it) {
         true => Err(Refusal::FoldUnmirrored),
         false => Ok(()),
