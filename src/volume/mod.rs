@@ -189,6 +189,8 @@ pub enum Command {
         name: String,
         #[command(flatten)]
         flags: rollback::Flags,
+        #[command(flatten)]
+        older: older_libraries::OlderLibraries,
         /// Go ahead without asking, though rounds still run, or none has ended since it was a source
         // Lets a script go on; no gain was measured. Off, as the other cluster may then have writes
         // that this lacks. Give it for a drill. See journal/tokens-for-closed-volumes.md.
@@ -251,8 +253,8 @@ pub fn run(command: Command, global: &Global) -> Result<()> {
         Command::Export(options) => return export::run(&options, &file, global),
         Command::Import(options) => return import::run(&options, &file, global),
         Command::Replicate(options) => return replicate::run(&options, global),
-        Command::Promote { name, flags, yes } => {
-            return rollback::promote(&file, &name, (&flags, yes), global);
+        Command::Promote { name, flags, older, yes } => {
+            return rollback::promote(&file, &name, (&flags, older, yes), global);
         }
         Command::VerifyBackup { .. } => unreachable!("it has run without a cluster"),
         Command::Create { name, blocks, compression } => {

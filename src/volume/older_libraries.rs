@@ -1,8 +1,10 @@
-//! Refuses a rollback that would harm a database that links a library of 0.6.0 or earlier.
+//! Refuses a rollback or a promotion that a program with a library of 0.6.0 or earlier would not notice.
 
 use anyhow::{Result, ensure};
 use onecopy_cluster::{ClusterFile, Control};
+use onecopy_map_rules::awaits_older_tool;
 use onecopy_map_rules::upgrade::{Holdout, describe};
+use onecopy_wire::map::{Volume, Volumes};
 use onecopy_wire::version::{ClusterVersion, Party};
 
 /// From this one on, a library fails its handles after a rollback.
@@ -32,6 +34,17 @@ pub fn refuse_rollback(file: &ClusterFile, name: &str, word: OlderLibraries) -> 
         "an older library would not notice that {name} has gone back, and may have it open; {}, \
          or stop it. If its host has died, add --older-libraries-stopped",
         describe(&older)
+    );
+    Ok(())
+}
+
+/// The order that closes the volume names what `volumes` shows, so no such command can begin in between.
+pub fn refuse_promotion(volumes: &Volumes, volume: &Volume, word: OlderLibraries) -> Result<()> {
+    ensure!(
+        word.older_libraries_stopped || !awaits_older_tool(volumes, volume.id),
+        "0.6.0's `volume replicate` has just begun on {}, and would overwrite it even after a \
+         promotion; try again. If that command or its host has ended, add --older-libraries-stopped",
+        volume.name
     );
     Ok(())
 }

@@ -88,7 +88,7 @@ pub fn run(
 pub fn promote(
     file: &ClusterFile,
     name: &str,
-    (flags, is_agreed): (&Flags, bool),
+    (flags, older, is_agreed): (&Flags, OlderLibraries, bool),
     global: &Global,
 ) -> Result<()> {
     let volumes = volumes_to_promote(file)?;
@@ -98,6 +98,7 @@ pub fn promote(
     ensure!(closure.snapshot.is_some(), Refusal::NoWholeMoment(name.into()));
     let goal = goal(&volumes, volume);
     flags.check(volume, goal)?;
+    older_libraries::refuse_promotion(&volumes, volume, older)?;
     let closer = Closer::new(file, &volumes, volume)?;
     if closure.is_replica && !is_agreed {
         if goal.is_some_and(|it| !it.is_temporary() || it.name.starts_with(OWN_MOMENT)) {

@@ -56,13 +56,10 @@ struct Connection {
 /// Serves a client until it leaves. After any work, it polls for the file's `poll` before it sleeps.
 /// Once the gateway `is_stopping` it answers nothing, so a client that reconnects asks again.
 pub fn serve(stream: UnixStream, gateway: &Gateway) {
-    let served =
-        Connection::open(stream, gateway).and_then(|opened| match (opened, &gateway.tenancy) {
-            (None, _) => Ok(()),
-            (Some(mut it), None) => it.run(gateway).map(drop),
-            // It closes only once the parting is noted, as its client may stop the gateway next.
-            (Some(mut it), Some(tenancy)) => it.run_as_guest(gateway, tenancy),
-        });
+    // It closes only once the parting is noted, as its client may stop the gateway next.
+    let served = Connection::open(stream, gateway).and_then(|opened| {
+        opened.map_or(Ok(()), |mut it| it.run_as_guest(gateway, &gateway.tenancy))
+    });
     match served {
         Err(error) if error.kind() == ErrorKind::WouldBlock => {
             tracing::warn!("closed a connection: the client stalled in its handshake")
@@ -86,9 +83,7 @@ pub fn serve_kernel(stream: UnixStream, size: u64, gateway: &Gateway) -> io::Res
 impl Connection {
     /// `None` if the client wants no export.
     fn open(stream: UnixStream, gateway: &Gateway) -> io::Result<Option<Self>> {
-        if let Some(tenancy) = &gateway.tenancy {
-            tenancy.vet(onecopy_os::peer_pid(&stream)?).map_err(io::Error::other)?;
-        }
+        gateway.tenancy.vet(onecopy_os::peer_pid(&stream)?).map_err(io::Error::other)?;
         let volume = &gateway.volume;
         let size = volume.confirmed_blocks().map_err(io::Error::other)? * BLOCK_SIZE as u64;
         stream.set_read_timeout(Some(HANDSHAKE_PATIENCE))?;

@@ -161,8 +161,7 @@ struct Gateway {
     /// How long a connection polls after any work.
     spin: Duration,
     workforce: Workforce,
-    /// A snapshot's has none, as that never changes.
-    tenancy: Option<Tenancy>,
+    tenancy: Tenancy,
     /// Only if it is exclusive.
     line: Option<Arc<Line>>,
     is_stopping: AtomicBool,
@@ -196,15 +195,13 @@ impl Node {
         let mut file = file.clone();
         let map = Control::new(&file).map()?;
         file.learn_servers(&map.servers);
-        Ok(Self { history: History::of(&map, volume.id()), volume, file, settings })
+        Ok(Self { history: History::of(file.id, &map, volume.id()), volume, file, settings })
     }
 
     /// Its [note](note::Note) lies beside `socket`.
     fn into_gateway(self, socket: &Path, is_exclusive: bool) -> Result<Arc<Gateway>, Error> {
         let open_files = raise_open_files_limit().map_err(Error::OpenFiles)?;
-        let begin = || Tenancy::begin(&self, socket, is_exclusive);
-        let tenancy = (is_exclusive || !self.volume.is_snapshot()).then(begin).transpose();
-        let tenancy = tenancy.map_err(|error| match error {
+        let tenancy = Tenancy::begin(&self, socket, is_exclusive).map_err(|error| match error {
             Error::Client(onecopy_client::Error::Attached(name)) => Error::Attached(name),
             other => other,
         })?;
@@ -265,7 +262,7 @@ pub fn run(file: &ClusterFile, options: &Options, on_ready: impl FnOnce()) -> Re
     on_ready();
     signals.forever().next();
     gateway.stop();
-    let released = gateway.tenancy.as_ref().map_or(Ok(()), Tenancy::end);
+    let released = gateway.tenancy.end();
     // Until now it kept the next gateway from the note.
     drop(socket_file);
     recording.map_or(Ok(()), Recording::finish).map_err(Error::Record)?;

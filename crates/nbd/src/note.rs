@@ -9,7 +9,7 @@ use std::{fs, iter};
 
 use onecopy_cluster::{HostNotes, replace_file};
 use onecopy_wire::map::ClusterMap;
-use onecopy_wire::{NodeId, VolumeId, crc32c};
+use onecopy_wire::{ClusterId, NodeId, VolumeId, crc32c};
 
 use crate::tenancy::Pid;
 use crate::{Error, Node};
@@ -23,8 +23,8 @@ const KIND: &str = "attached";
 pub struct History(String);
 
 impl History {
-    pub fn of(map: &ClusterMap, id: VolumeId) -> Self {
-        Self(format!("{id} {} {}", map.volumes.rollbacks(id), map.digest_of_losses()))
+    pub fn of(cluster: ClusterId, map: &ClusterMap, id: VolumeId) -> Self {
+        Self(format!("{cluster} {id} {} {}", map.volumes.rollbacks(id), map.digest_of_losses()))
     }
 }
 

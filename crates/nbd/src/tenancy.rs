@@ -61,7 +61,7 @@ impl Tenancy {
         }
         let attached = is_exclusive.then(|| attach(node, &note, &noted)).transpose()?;
         if !is_exclusive && !node.volume.is_read_only() {
-            node.volume.share()?;
+            node.volume.share(noted.nodes.first().copied())?;
         }
         let nodes = if is_exclusive { vec![node.volume.client().id()] } else { noted.nodes };
         note.write(nodes.iter().copied(), noted.guests.iter())?;

@@ -170,6 +170,7 @@ fn of_volume_edit<'a>(volume: &'a str, edit: &VolumeEdit) -> (Need<'a>, Deed) {
             of_node("attach", node)
         }
         VolumeEdit::Detach(it) | VolumeEdit::Strand(it) => of_node("detach", it.node),
+        VolumeEdit::Intrude(_) => (Writer(volume), Deed::new("share")),
         VolumeEdit::FinishImport(it) => (ADMINISTER, Deed::new("finish-import").with(size(it))),
         VolumeEdit::Resize(blocks) => (OPERATE, Deed::new("resize-volume").with(size(blocks))),
         VolumeEdit::Shrink(blocks) => (ADMINISTER, Deed::new("resize-volume").with(size(blocks))),

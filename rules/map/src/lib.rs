@@ -50,8 +50,8 @@ pub use self::orders::{Action, Order, Outcome};
 pub use self::placement::{PlacementError, SHARDS_LED, check_servers, initial_map};
 pub use self::refusal::Refusal;
 pub use self::rewrites::{
-    CloseFor, Cuts, PartialRound, RewriteEdit, RewriteStep, Seen, check_open, check_rewrites,
-    is_closed_but_whole,
+    CloseFor, Cuts, PartialRound, RewriteEdit, RewriteStep, Seen, awaits_older_tool, check_open,
+    check_rewrites, is_closed_but_whole,
 };
 pub use self::servers::NewServer;
 pub use self::snapshots::{Cutting, Progress, SnapshotEdit};
@@ -182,10 +182,16 @@ impl MapState {
 
     /// Remembers who had a volume last, and whether clients may have outlived that.
     fn note_attachment(&mut self, id: VolumeId, edit: VolumeEdit, was_attached: bool) {
+        if self.detachers.0.get(&id).is_some_and(|&last| edit == VolumeEdit::Intrude(Some(last))) {
+            return;
+        }
         self.note_stranded(id, edit, was_attached);
         let Since(detachers) = &mut self.detachers;
         match edit {
-            VolumeEdit::Attach { .. } | VolumeEdit::Reattach { .. } | VolumeEdit::Delete => {
+            VolumeEdit::Attach { .. }
+            | VolumeEdit::Reattach { .. }
+            | VolumeEdit::Intrude(_)
+            | VolumeEdit::Delete => {
                 detachers.remove(&id);
             }
             VolumeEdit::Detach(it) | VolumeEdit::Strand(it)
@@ -347,7 +353,7 @@ impl MapState {
                 Outcome::Counted(self.raise_counter(volume, to)?)
             }
             Action::Finalize(version) => {
-                if self.end_old_services(version) {
+                if self.end_old_services(version)? {
                     update.volumes = Some(self.map.volumes.clone());
                 }
                 self.map.version = version.max(self.map.version);

@@ -171,8 +171,12 @@ pub enum Refusal {
     )]
     GoalDoubtful(String),
     /// Since version 8.
-    #[error(
-        "a clone may need the deleted snapshot until every shard has its mirror and none is moving"
-    )]
+    #[error("a clone may need the deleted snapshot until every shard has its mirror")]
     FoldUnmirrored,
+    /// Since version 8.
+    #[error(
+        "0.6.0's `volume replicate` has begun on '{0}' and is yet to attach it, which nothing could \
+         prevent later; try again, and if that command has ended, run it once more first"
+    )]
+    OlderRoundBegun(String),
 }

@@ -33,6 +33,9 @@ impl Stranded {
             },
             VolumeEdit::Reattach { .. } | VolumeEdit::Strand(_) => Self { latest: true, ..self },
             VolumeEdit::Detach(_) => Self { latest: false, ..self },
+            VolumeEdit::Intrude(_) => {
+                Self { outdated: self.outdated || self.latest || self.previous, ..Self::default() }
+            }
             VolumeEdit::ForgetClients => Self { outdated: false, ..self },
             VolumeEdit::Delete => Self::default(),
             _ => self,
@@ -84,6 +87,7 @@ mod tests {
     use crate::{VolumeRef, volumes};
 
     /// A is another tenancy's attach, R a reattach, D a detach, S one under clients, and W the word.
+    /// I is another host's shared gateway, and O one in the last tenancy's place.
     /// F finalizes version 7, and B restores a backup.
     fn is_outdated_after(steps: &str) -> bool {
         let mut state = MapState::default();
@@ -98,6 +102,8 @@ mod tests {
                 'R' => VolumeEdit::Reattach { node, after: last },
                 'D' => VolumeEdit::Detach(replacing.unwrap()),
                 'S' => VolumeEdit::Strand(replacing.unwrap()),
+                'I' => VolumeEdit::Intrude(None),
+                'O' => VolumeEdit::Intrude(Some(last)),
                 'W' => VolumeEdit::ForgetClients,
                 'F' => {
                     state.map.version = ClusterVersion(7);
@@ -116,11 +122,14 @@ mod tests {
 
     #[test]
     fn clients_are_outdated_once_a_whole_tenancy_has_come_between() {
-        for steps in ["FAAA", "FASADA", "FAADA", "FAARRDADA", "AFADA", "FBA", "FAAAWDA"] {
+        for steps in
+            ["FAAA", "FASADA", "FAADA", "FAARRDADA", "AFADA", "FBA", "FAAAWDA", "FASI", "FASOI"]
+        {
             assert!(is_outdated_after(steps), "{steps}");
         }
         for steps in ["FADADADA", "FAA", "FAARSR", "FASRRDADA", "FAADAW", "FAADAWDADA", "AAAB"] {
             assert!(!is_outdated_after(steps), "{steps}");
         }
+        assert!(!is_outdated_after("FASOR") && !is_outdated_after("FADIA"));
     }
 }

@@ -73,6 +73,9 @@ pub enum VolumeEdit {
     /// As [`Self::Resize`], which from version 8 on only grows, as that needs a lesser right.
     /// Since version 8.
     Shrink(u64),
+    /// A gateway is about to write it with no attachment. That outdates the clients of the last one,
+    /// unless that was this node's, whose clients the gateway takes on. Since version 8.
+    Intrude(Option<NodeId>),
 }
 
 /// Accepts names that are safe in a shell, a URL and an NBD export list.
@@ -140,7 +143,10 @@ pub(super) fn apply(
         VolumeEdit::Detach(it) | VolumeEdit::Strand(it) => {
             Volume { attachment: None, ..attached_to(old, Some(it))? }
         }
-        VolumeEdit::ForgetClients | VolumeEdit::FinishFlatten(_) => old,
+        VolumeEdit::Intrude(_) if old.attachment.is_some() => {
+            return Err(Refusal::Attached(old.name));
+        }
+        VolumeEdit::Intrude(_) | VolumeEdit::ForgetClients | VolumeEdit::FinishFlatten(_) => old,
     };
     if edit == VolumeEdit::Delete {
         volumes.by_id.remove(id);

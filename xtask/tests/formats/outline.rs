@@ -10,6 +10,8 @@ use syn::visit::{self, Visit};
 use syn::{Attribute, Fields, GenericArgument, Item, PathArguments, Type};
 
 const BY_HAND: [&str; 3] = ["_le_bytes", "_be_bytes", "postcard::"];
+/// They say how a field is held in memory.
+const SAME_BYTES: [&str; 2] = ["#[serde(borrow)]", "#[serde(serialize_with=\"serialize_shared\")]"];
 const HASHING: [&str; 2] = ["wrapping_mul", "mix("];
 
 #[derive(Default)]
@@ -67,8 +69,11 @@ impl Outline {
     fn fields(&self, fields: &Fields) -> String {
         let shown = Vec::from_iter(fields.iter().filter_map(|field| {
             let (since, kind) = as_since(&field.ty).unwrap_or((0, text(&field.ty)));
+            let shared = kind.strip_prefix("Arc<").and_then(|it| it.strip_suffix('>'));
+            let kind = shared.unwrap_or(&kind);
             let name = field.ident.as_ref().map_or(String::new(), |it| format!("{it}: "));
-            let serde = attributes_named("serde", &field.attrs).replace("#[serde(borrow)]", "");
+            let serde = attributes_named("serde", &field.attrs);
+            let serde = SAME_BYTES.iter().fold(serde, |rest, it| rest.replace(it, ""));
             let is_laid_apart = serde == "#[serde(skip)]" && self.is_later(&field.attrs);
             (since <= self.version && !is_laid_apart).then(|| format!("{serde}{name}{kind}"))
         }));

@@ -5,6 +5,7 @@
 use std::time::Duration;
 
 use onecopy_node_rules::AttachmentState;
+use onecopy_wire::NodeId;
 
 use super::Access;
 use super::attach::{look, wait_for};
@@ -15,16 +16,17 @@ const TELLING: Duration = Duration::from_secs(2);
 
 impl Volume {
     /// Has [`Self::is_shared`] hold on other nodes for as long as this one runs. It fails with
-    /// [`Error::Attached`] if the volume has an attachment.
+    /// [`Error::Attached`] if the volume has an attachment. The last attachment's clients are outdated
+    /// from now on, unless this node takes them on `after` that attachment's node.
     #[doc(hidden)]
-    pub fn share(&self) -> Result<()> {
+    pub fn share(&self, after: Option<NodeId>) -> Result<()> {
         let (hub, id) = (self.hub(), self.id());
         hub.each_lane(|it| it.drive(|node, io| node.share(io, id))).for_each(drop);
         drop(wait_for(self, TELLING, |it| it != AttachmentState::Looking));
-        match hub.common.catalog.lock().volumes().attachment(id) {
-            Some(_) => Err(Error::Attached(self.name().to_owned())),
-            None => Ok(()),
+        if hub.common.catalog.lock().volumes().attachment(id).is_some() {
+            return Err(Error::Attached(self.name().to_owned()));
         }
+        Ok(self.client().0.control.intrude(self.into(), after)?)
     }
 
     /// Whether a running node [shares](Self::share) it. It fails as an exclusive attach would.

@@ -146,7 +146,7 @@ pub fn map(
     gateway.stop();
     if has_ended.as_ref().is_ok_and(|&it| it) || Device::find(name).is_ok_and(|it| it.is_none()) {
         site.unlink().map_err(Error::Device)?;
-        match gateway.tenancy.as_ref().map_or(Ok(()), |it| it.end()) {
+        match gateway.tenancy.end() {
             Err(crate::Error::Client(onecopy_client::Error::Superseded)) => {}
             released => released?,
         }

@@ -183,6 +183,14 @@ impl Control {
         }
     }
 
+    /// See [`VolumeEdit::Intrude`]. Earlier versions cannot remember it.
+    pub fn intrude(&self, volume: VolumeRef, after: Option<NodeId>) -> Result<(), ControlError> {
+        if self.map()?.version >= ClusterVersion(8) {
+            self.edit(volume, VolumeEdit::Intrude(after))?;
+        }
+        Ok(())
+    }
+
     fn remembers_clients(&self) -> Result<bool, ControlError> {
         Ok(self.map()?.version >= ClusterVersion(7))
     }

@@ -86,18 +86,21 @@ impl MapState {
 
     /// Call it before the map gets this version. A service of version 7 repeats a refused round for
     /// good, and ends only once its replica is another's. Says whether it has changed a volume.
-    pub(super) fn end_old_services(&mut self, version: ClusterVersion) -> bool {
+    pub(super) fn end_old_services(&mut self, version: ClusterVersion) -> Result<bool, Refusal> {
         if self.map.version >= TOKENS || version < TOKENS {
-            return false;
+            return Ok(false);
         }
         let volumes = &mut self.map.volumes;
+        if let Some(it) = volumes.by_id.values().find(|it| awaits_older_tool(volumes, it.id)) {
+            return Err(Refusal::OlderRoundBegun(it.name.clone()));
+        }
         let closures = volumes.rewrites.0.values_mut().filter_map(|it| it.closure.as_mut());
         let mut has_any = false;
         for closure in closures.filter(|it| it.is_replica) {
             (closure.node, has_any) = (NOBODY, true);
         }
         volumes.revision += u64::from(has_any);
-        has_any
+        Ok(has_any)
     }
 
     /// Refuses what users may not do to a closed volume.
@@ -147,6 +150,16 @@ pub(super) fn keep_attached(volume: &mut Volume, generation: u64) {
 /// Refuses a cluster that cannot yet give a tool its token.
 pub fn check_rewrites(version: ClusterVersion) -> Result<(), Refusal> {
     (version >= TOKENS).then_some(()).ok_or(Refusal::RewritesNeedUpgrade)
+}
+
+/// A tool of version 7 takes a replica by two orders. The second is any node's `Attach`, so it would
+/// pass even after a promotion, and the tool would then overwrite the volume.
+pub fn awaits_older_tool(volumes: &Volumes, id: VolumeId) -> bool {
+    let tool = volumes.closure(id).filter(|it| it.is_replica).map(|it| it.node);
+    // A restore leaves the attachment to nobody, and the finalize the closure.
+    let holder = volumes.attachment(id).map(|it| it.node);
+    tool.zip(holder)
+        .is_some_and(|(tool, holder)| tool != holder && ![tool, holder].contains(&NOBODY))
 }
 
 /// Whether a tool has closed it, but has yet to give it a goal. No block has been changed.
