@@ -11,6 +11,8 @@ use crate::shared::Shared;
 
 /// For this many looks, half a canary may be the work of a copy that has yet to reach the rest.
 const LONGEST_DOUBT: u32 = 40;
+/// A mark with no more wrong bits is damaged. Any other bytes differ from it in about 64.
+const MOST_FLIPPED: u32 = 16;
 
 /// Compares a store's file with what the store has put there. Damage to one slot passes: that is
 /// the scrub's business.
@@ -30,10 +32,9 @@ pub struct Watch {
 /// replaces a backup's heads long before a look, and these stay as the backup had them.
 struct Canary {
     slots: Copies,
-    /// Random, so that no other start's canary has it.
-    token: u64,
-    /// The commit that they were written after, and their bytes. `None` if that write failed.
-    written: Option<(u64, Arc<Buffer>)>,
+    /// The commit that they were written after, and the random mark that they begin with. `None`
+    /// if that write failed, or the disk did not give it back.
+    written: Option<(u64, u128)>,
 }
 
 impl Watch {
@@ -42,7 +43,7 @@ impl Watch {
         let commit = store.with(|state| state.journal.trusted_commit());
         let make = |_| {
             let slots = store.with(|state| state.has_room().then(|| state.space.take_apart()))?;
-            let mut canary = Canary { slots, token: random::number(), written: None };
+            let mut canary = Canary { slots, written: None };
             canary.renew(store, commit);
             Some(canary)
         };
@@ -87,9 +88,13 @@ fn has_older_head(store: &Shared, commit: u64, label: Label) -> bool {
 
 impl Canary {
     fn replaced_slots(&self, store: &Shared) -> usize {
-        let Some((_, bytes)) = &self.written else { return 0 };
-        let differs = |&&slot: &&Slot| load(&*store.device, slot).is_ok_and(|it| it.0 != bytes.0);
-        self.slots.iter().filter(differs).count()
+        let Some((_, mark)) = self.written else { return 0 };
+        let lacks_mark = |bytes: &Buffer| {
+            let found = u128::from_le_bytes(*bytes.0.first_chunk().expect("a slot is longer"));
+            (found ^ mark).count_ones() > MOST_FLIPPED
+        };
+        let read = self.slots.iter().filter_map(|&slot| load(&*store.device, slot).ok());
+        read.filter(|it| lacks_mark(it)).count()
     }
 
     fn is_written_after(&self, commit: u64) -> bool {
@@ -98,9 +103,13 @@ impl Canary {
 
     fn renew(&mut self, store: &Shared, commit: u64) {
         let mut bytes = Arc::new(Buffer::ZERO);
-        let words = [self.token, commit].map(u64::to_le_bytes);
-        Arc::make_mut(&mut bytes).0[..16].copy_from_slice(words.as_flattened());
+        let mark = u128::from(random::number()) << 64 | u128::from(random::number());
+        Arc::make_mut(&mut bytes).0[..16].copy_from_slice(&mark.to_le_bytes());
         let outcome = store.device.write(&self.slots.map(|slot| (slot, Arc::clone(&bytes))));
-        self.written = outcome.ok().map(|()| (commit, bytes));
+        self.written = outcome.ok().map(|()| (commit, mark));
+        // One fault of the disk can spoil or lose both, as they are written together.
+        if self.replaced_slots(store) > 0 {
+            self.written = None;
+        }
     }
 }

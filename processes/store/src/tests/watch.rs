@@ -93,6 +93,31 @@ fn watched() -> (Arc<Medium>, Driver, Watch, Image) {
 }
 
 #[test]
+fn a_bit_that_flips_in_every_slot_passes() {
+    let (medium, _driver, mut watch, _) = watched();
+    assert!(!watch.has_gone_back());
+    for at in [0, 9, 5000] {
+        let mut image = medium.image();
+        image.durable.extend(image.unsynced.drain(..));
+        (0..image.slots).for_each(|slot| image.bytes(slot).0[at] ^= 1);
+        medium.state.lock().image = image;
+        assert!(!watch.has_gone_back(), "in byte {at}");
+    }
+}
+
+#[test]
+fn a_canary_whose_write_is_lost_passes_and_a_later_backup_does_not() {
+    let (medium, mut driver, mut watch, backup) = watched();
+    medium.state.lock().loses = Some(Box::new(|_, _| true));
+    (0..3).for_each(|_| assert!(!watch.has_gone_back()));
+    medium.state.lock().loses = None;
+    assert!(!watch.has_gone_back());
+    medium.state.lock().image = backup;
+    (0..2 * RING).for_each(|_| driver.write([0]));
+    assert!(watch.has_gone_back());
+}
+
+#[test]
 fn a_backup_that_is_copied_slowly_over_a_busy_store_is_noticed() {
     let (medium, mut driver, mut watch, mut backup) = watched();
     let is_noticed = (0..128).step_by(8).any(|first| {
