@@ -2,6 +2,7 @@
 
 #[path = "../common/mod.rs"]
 mod common;
+mod contenders;
 mod last_term;
 mod nodes;
 mod servers;

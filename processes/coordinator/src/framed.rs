@@ -211,6 +211,15 @@ impl Framed {
         }
     }
 
+    /// Returns once the other side has hung up. What it has sent is kept, so cancelling this loses nothing.
+    pub async fn ended(&mut self) -> Ended {
+        loop {
+            if let Err(ended) = self.fill().await.and_then(|()| self.hold(0)) {
+                return ended;
+            }
+        }
+    }
+
     pub async fn receive<T: DeserializeOwned>(&mut self, limit: usize) -> Result<T, Ended> {
         Ok(self.framer.version().decode(&self.body(limit).await?)?)
     }

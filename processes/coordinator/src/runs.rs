@@ -81,7 +81,13 @@ impl ServerLock {
         }
         let (link, challenges) = mpsc::channel(1);
         self.challenges = Some(challenges);
-        match node.runs.contend(&run, link).await {
+        // A process that dies while it waits must not displace its own successor.
+        let answer = tokio::select! {
+            biased;
+            ended = framed.ended() => return Err(ended),
+            answer = node.runs.contend(&run, link) => answer,
+        };
+        match answer {
             Some(Answer::Stays(address)) => dismiss(framed, &run, address).await,
             Some(Answer::Displaced(address)) => framed.reply(ToLink::CopyRefused(address)).await,
             None => Ok(()),
@@ -109,6 +115,10 @@ impl ServerLock {
             }
             return Ok(());
         };
+        // The contender has died, or has taken this link's place already.
+        if answer.is_closed() {
+            return self.check();
+        }
         if contender.displaces(&run, node.machine.ledger.borrow().state.map()) {
             let _ = answer.send(Answer::Displaced(run.address.clone()));
             return dismiss(framed, &run, contender.address).await;
