@@ -55,8 +55,12 @@ pub fn audit(global: &Global) -> Result<()> {
         "the audit found damage; keep the logs, then see \"An audit fails\" in docs/operations.md"
     );
     ensure!(
-        audit.is_clean(),
+        audit.unreachable.is_empty(),
         "the audit could not reach every process; see `onecopy status`, then audit again"
+    );
+    ensure!(
+        audit.is_clean(),
+        "some servers are still checking their disks; see `onecopy status`, then audit again"
     );
     Ok(())
 }

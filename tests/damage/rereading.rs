@@ -44,6 +44,17 @@ fn await_rest(cluster: &mut TestCluster) {
 }
 
 #[test]
+fn an_audit_during_the_search_after_a_crash_is_incomplete_and_claims_no_damage() {
+    let mut cluster = filled(2);
+    set_rate(&mut cluster, 8 << 10);
+    cluster.kill(server(0));
+    cluster.restart(server(0)).unwrap();
+    eventually("it rereads", || status(cluster.file()).damage.rereading == [ServerId(0)]);
+    let report = cluster.onecopy("audit").fails("then audit again");
+    assert!(report.starts_with("incomplete") && report.contains("searching server 0"), "{report}");
+}
+
+#[test]
 fn a_restart_does_not_end_the_search() {
     const SLOW: u64 = 64 << 10;
     let mut cluster = filled(2);

@@ -162,13 +162,12 @@ impl Auditor<'_> {
 impl Audit {
     /// Whether it found a broken promise, or damaged blocks.
     pub fn found_damage(&self) -> bool {
-        self.duplicates + self.stale + self.miscounted + self.diverged > 0
-            || !self.damage.is_empty()
+        self.duplicates + self.stale + self.miscounted + self.diverged > 0 || self.damage.is_found()
     }
 
-    /// Whether it reached every process, and found no damage.
+    /// Whether it reached every process, found no damage, and no server is still searching for any.
     pub fn is_clean(&self) -> bool {
-        !self.found_damage() && self.unreachable.is_empty()
+        !self.found_damage() && self.damage.is_empty() && self.unreachable.is_empty()
     }
 
     fn count_of(&mut self, finding: &Suspicion) -> &mut u64 {

@@ -54,6 +54,12 @@ impl Damage {
         self.shards.is_empty()
     }
 
+    /// Whether any has been found, and is not only being searched for.
+    pub fn is_found(&self) -> bool {
+        let has_bad_disk = !self.failing_disks.is_empty() || !self.suspect_disks.is_empty();
+        !self.is_empty() && (has_bad_disk || self.damaged_copies + self.lost_blocks > 0)
+    }
+
     /// The worst of it in a few words, if there is any.
     pub fn summary(&self) -> Option<String> {
         let blocks = |number: u64| count(number as usize, "block");
