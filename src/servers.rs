@@ -260,7 +260,7 @@ fn need_of_copies_aside(file: &ClusterFile, map: &ClusterMap, ids: &[ServerId]) 
 /// Waits until no shard needs these servers, or says why some still do.
 ///
 /// They keep a shard while a holder has a damaged or unconfirmed block, or a disk that is suspect or
-/// being reread.
+/// being reread, and while it has one copy.
 fn await_release(
     file: &ClusterFile,
     control: &Control,
@@ -301,6 +301,12 @@ fn await_release(
             if is_working || least_left.is_none_or(|least| left < least) {
                 (least_left, progressed) = (Some(left), Instant::now());
             } else if progressed.elapsed() > REPAIR_PATIENCE {
+                if kept.iter().any(|it| map.shards[it.0 as usize].mirror.is_none()) {
+                    return Ok(Some(format!(
+                        "what is left there of {shards} is kept until two other servers are in \
+                         sync; see `onecopy status`"
+                    )));
+                }
                 return Ok(Some(format!(
                     "what is left there of {shards} is kept until the servers that took over can \
                      read every block, and their repairs have stalled; see `onecopy status`"

@@ -140,6 +140,10 @@ pub enum Guard {
     DelayedLinkIsJudged,
     /// 19: a process that falls silent for every observer at once is out sooner.
     PlainSilenceIsEnough,
+    /// 19: a reset link passes for its partner's end only once somebody else has answered.
+    ResetNeedsAnswer,
+    /// 19: it does not after a pause that was long enough for the partner to hang up.
+    PauseExplainsReset,
     /// 19: but not while it answers the leader's own probe.
     AnsweredProbeAcquits,
     /// 19: nor if one of its links has lately been late.
@@ -364,6 +368,8 @@ pub enum Guard {
     SuspectDiskIsDrained,
     /// 48: no former holder frees a shard while a holder's disk is suspect or being reread.
     SuspectDiskFreesNoCopy,
+    /// 44: nor while such a holder is out, and a drained one not while the shard has one copy.
+    AbsentHolderFreesNoCopy,
     /// 48: a write that a power cut tore does not count against its disk.
     TornWriteIsNoWear,
     /// 42: a repair never overwrites a later write.
@@ -525,6 +531,10 @@ pub enum Guard {
     KeepTakesLastOrdered,
     /// 87: a block is kept as lost only once every holder has refused it, or been given up.
     KeepAwaitsHolders,
+    /// The blocks that a primary writes for snapshots and clones count against its lane's limit.
+    OwnWritesAreAdmitted,
+    /// A lane's mirrors together take only so many blocks that its disk has yet to store.
+    MirrorsShareOneLimit,
     /// 43: a resync sends an uncommitted write whose bytes are lost as missing, not as a discard.
     LostWriteIsCopiedAsMissing,
     /// 88: a torn keep is undone only with every later write of its block.

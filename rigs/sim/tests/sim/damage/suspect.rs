@@ -85,6 +85,32 @@ fn a_former_holder_keeps_its_copy_for_as_long_as_a_holder_is_suspect() {
 }
 
 #[test]
+fn it_keeps_it_when_that_holder_is_put_out_or_a_sound_one_is_after_a_drain() {
+    for (holder, is_suspect) in [(0, true), (2, true), (0, false), (2, false)] {
+        needs(Guard::AbsentHolderFreesNoCopy, Promise::Saved, || {
+            let mut config = config_with_spare();
+            config.server.resync_blocks_per_s = 200;
+            let mut sim = filled(config)?;
+            sim.inject(&[Drain(1)])?;
+            sim.run_to(|sim| sim.map().shards[0].home[1] == ServerId(2))?;
+            if is_suspect {
+                sim.inject(&[Wear(holder, Rot(60))])?;
+                sim.run_for(ms(20_000))?;
+            }
+            sim.inject(&[Freeze(Host::Server(holder))])?;
+            sim.run_for(ms(10_000))?;
+            assert_eq!(sim.in_sync(), [Host::Server(2 - holder)]);
+            let is_kept = blocks().all(|addr| sim.good_holders(addr).contains(&1));
+            ensure(is_kept, Promise::Saved, || "a sound copy was freed".into())?;
+            sim.inject(&[Thaw(Host::Server(holder)), Wear(holder, Cleared)])?;
+            sim.finish()?;
+            assert_all_good_on(&sim, [0, 2]);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn clearing_a_disk_frees_no_copy_before_it_has_been_read() {
     needs(Guard::SuspectDiskFreesNoCopy, Promise::Progress, || {
         let mut config = config_with_spare();

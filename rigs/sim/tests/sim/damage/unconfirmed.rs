@@ -61,7 +61,7 @@ fn finish_with_none_lost(sim: &mut Sim) -> Verdict {
 
 #[test]
 fn a_former_holder_keeps_the_copies_that_alone_can_second_the_primarys() {
-    needs(Guard::UnconfirmedFreesNoCopy, Promise::Saved, || {
+    let scenario = || {
         for_each_timing(5, |mut config| {
             (config.servers, config.server.resync_blocks_per_s) = (3, 100);
             let mut sim = filled(config)?;
@@ -79,7 +79,10 @@ fn a_former_holder_keeps_the_copies_that_alone_can_second_the_primarys() {
             assert_all_good_on(&sim, [0, 2]);
             Ok(())
         })
-    });
+    };
+    scenario().unwrap();
+    Guard::AbsentHolderFreesNoCopy
+        .without(|| needs(Guard::UnconfirmedFreesNoCopy, Promise::Saved, scenario));
 }
 
 /// The second copies are on a drained server that has been down for longer than `remirror_after`.

@@ -10,7 +10,7 @@ use onecopy_protocol::timing::BackOff;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::former::Former;
 use onecopy_wire::inspect::{Damage, Task};
-use onecopy_wire::map::{Change, ShardEntry};
+use onecopy_wire::map::{Change, ShardEntry, Standing};
 use onecopy_wire::{Time, Version};
 
 use crate::lane::host::Cx;
@@ -172,13 +172,28 @@ impl Primary {
         let is_confirmed = own.unconfirmed + mirrored.unconfirmed == 0;
         let is_whole = own.damaged + mirrored.damaged == 0
             && (is_confirmed || !Guard::UnconfirmedFreesNoCopy.holds())
-            && !(may_hide_damage && Guard::SuspectDiskFreesNoCopy.holds());
+            && !(may_hide_damage && Guard::SuspectDiskFreesNoCopy.holds())
+            && !self.awaits_second_copy(cx);
         let has_asked = finished.is_some_and(|at| cx.now - at >= LAST_CHANCE)
             && (own.damaged == own.lost || mirrored.damaged == 0);
         (is_whole || has_asked && !former.is_checked).then(|| {
             self.check.next_report = cx.now + REPORT_GAP;
             if is_whole { Change::Released } else { Change::Checked }
         })
+    }
+
+    /// Whether the former holders stand in for a partner that is out. Only a server that stays in
+    /// the cluster frees its copy even so, as the second one may need that room.
+    fn awaits_second_copy(&self, cx: &Cx<'_>) -> bool {
+        let (servers, partner) = (&cx.host.presence.servers, self.log.partner());
+        let was_in_doubt = match servers.standing(partner) {
+            Standing::Suspect => true,
+            Standing::Expected => cx.host.partners.of(self.shard, partner).may_hide_damage,
+            Standing::Absent | Standing::Lost => false,
+        };
+        self.log.is_alone()
+            && (was_in_doubt || self.check.former.iter().any(|id| servers.is_draining(id)))
+            && Guard::AbsentHolderFreesNoCopy.holds()
     }
 
     fn begin_pass(&mut self, cx: &Cx<'_>, has_mirror: bool) {
