@@ -1,6 +1,6 @@
 # 4003: a server that wakes from a pause of 2 to 3 s drops its sound partners
 
-**Found by** an independent test at the start of 0.7.0. It is open, and no fix has been tried.
+**Found by** an independent test at the start of 0.7.0.
 
 **Breaks** P6, V15 (idle shards fail over as busy ones do), H1. Only one server fails, by SIGSTOP and SIGCONT alone. No wrong answer.
 
@@ -12,8 +12,10 @@ Without the second freeze, the sound servers are still the ones that are thrown 
 **How often.** 4 of 4 with the script, and 4 of 4 single pauses of 2.3 to 3.5 s. Control (one long freeze): the longest call takes 0.2 s. With a busy node it did not show (0 of 2), as the failover then takes under 2 s.
 By the code it needs only a failover that takes over 2 s, which failures.md also gives for large clusters and for the leader's host on crowded cores.
 
-**Cause.** Partners hang up on a silent server after 2 s (`rules/server/src/replication/linking.rs:79`), but with no node to vote the verdict takes 3 s (`rules/map/src/health/votes.rs:56`). The woken server finds its links closed.
-`replication/partner.rs:73` calls that `was_reset`, because `lag(stalls)` leaves out the server's *own* pause, so the link counts as prompt. `has_ended` (`:174`) then lets it propose with no verdict.
-It is the same line as 4000, but a fix there that only asks for the leader's view of a reset may miss this: a link that ends across one's own stall proves nothing.
+**Cause.** Partners hang up on a silent server after 2 s, but with no node to vote the verdict takes 3 s. The woken server found its links closed. A link's lag leaves out the server's own pauses, so they counted as prompt, and their ends as the partners' deaths.
 
-**Test.** tests/cases/failover/a_woken_server_drops_its_sound_partners.py, which is expected to fail.
+**Fix.** A reset proves nothing if the link's last answered heartbeat is a second old by the clock, pauses included. The fix of [4000](4000-a-server-whose-links-are-reset-takes-the-shards.md) would not do alone, as the first partner to answer again would vouch for the resets of the others.
+
+**Test.** `a_server_that_wakes_after_its_partner_has_hung_up_drops_nobody`, in the simulator, fails without the guard `PauseExplainsReset`. The script is failover/a_woken_server_drops_its_sound_partners.py.
+
+**Cost.** If a partner really dies during such a pause, its shards wait for a verdict.

@@ -21,7 +21,9 @@ fn only_one_process_of_a_server_proposes() {
     scenario(&Load::default()).unwrap();
     // With writes, the floor would keep the clone out too.
     let reads = Load { mix: [10, 2, 0, 0, 0, 4], ..Load::default() };
-    needs(Guard::OneRunProposes, Progress, || scenario(&reads));
+    scenario(&reads).unwrap();
+    // So would its lack of anybody who answers it.
+    Guard::ResetNeedsAnswer.without(|| needs(Guard::OneRunProposes, Progress, || scenario(&reads)));
 }
 
 #[test]

@@ -74,19 +74,27 @@ fn asking_for_lost_blocks_holds_up_no_resync() -> Verdict {
     sim.finish()
 }
 
-/// At the floor, each of these would take over 10 s.
+/// At the floor, each of these would take over 10 s. The window follows the disk's random waits, so
+/// a single run may take half as long again as the mean.
 #[test]
 fn a_disk_with_long_waits_and_room_to_spare_is_reread_and_copied_at_depth() -> Verdict {
-    let (mut sim, _) = filled(Config { read_delay: ms(10), ..config() }, 2000)?;
-    for loss in [Crash(S1), EmptyDisk(1)] {
-        sim.inject(&[loss])?;
-        sim.run_to(|sim| sim.in_sync() == [S0])?;
-        sim.inject(&[Start(S1)])?;
-        let began = sim.now();
-        sim.run_to(|sim| sim.is_healthy() && !sim.status(1).unwrap().is_rereading)?;
-        assert!(sim.now() - began < ms(5000), "{loss:?}: {:?}", sim.now() - began);
+    const TIMINGS: u32 = 6;
+    let mut totals = [ms(0); 2];
+    for seed in 0..TIMINGS.into() {
+        let (mut sim, _) = filled(Config { seed, read_delay: ms(10), ..config() }, 2000)?;
+        for (loss, total) in [Crash(S1), EmptyDisk(1)].into_iter().zip(&mut totals) {
+            sim.inject(&[loss])?;
+            sim.run_to(|sim| sim.in_sync() == [S0])?;
+            sim.inject(&[Start(S1)])?;
+            let began = sim.now();
+            sim.run_to(|sim| sim.is_healthy() && !sim.status(1).unwrap().is_rereading)?;
+            *total += sim.now() - began;
+        }
+        sim.finish()?;
     }
-    sim.finish()
+    let means = totals.map(|it| it / TIMINGS);
+    assert!(means.iter().all(|&it| it < ms(4500)), "{means:?}");
+    Ok(())
 }
 
 #[test]

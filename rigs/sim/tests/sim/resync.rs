@@ -118,17 +118,22 @@ fn writes_do_not_wait_for_a_server_that_is_only_catching_up() -> Verdict {
 fn a_newcomer_joins_with_every_write_that_committed_without_it() {
     use onecopy_protocol::guard::Guard;
 
-    crate::guards::needs(Guard::NewcomerCatchesUpFirst, onecopy_sim::Promise::Saved, || {
-        for_each_timing(30, |config| {
-            let mut sim = returning(config, Crash(S1), 3)?;
-            sim.inject(&[Delay(S1, 20)])?;
-            sim.set_load(Some(writes()));
-            sim.run_to(|sim| sim.in_sync().len() == 2)?;
-            sim.inject(&[PowerCut(S0)])?;
-            sim.run_for(ms(3000))?;
-            sim.finish()
-        })
-    });
+    let scenario = |config| {
+        let mut sim = returning(config, Crash(S1), 3)?;
+        sim.inject(&[Delay(S1, 20)])?;
+        sim.set_load(Some(writes()));
+        sim.run_to(|sim| sim.in_sync().len() == 2)?;
+        sim.inject(&[PowerCut(S0)])?;
+        sim.run_for(ms(3000))?;
+        sim.finish()
+    };
+    for_each_timing(30, scenario).unwrap();
+    // At some timings the lost writes only stop the shard.
+    let loses = |seed| {
+        let outcome = scenario(Config { seed, ..config() });
+        outcome.is_err_and(|it| it.promise == onecopy_sim::Promise::Saved)
+    };
+    assert!(Guard::NewcomerCatchesUpFirst.without(|| (0..30).any(loses)));
 }
 
 #[test]

@@ -48,6 +48,8 @@ pub(crate) struct LinkHealth {
     pub(super) was_narrow: bool,
     /// When a verdict last put it out.
     pub(super) judged_out: Option<Time>,
+    /// The link was reset. That is the partner's doing if anybody answers a probe from this time on.
+    pub(super) reset_counts_from: Option<Time>,
     out_until: Time,
     leads_from: Time,
     /// The last one that it got as a newcomer, on which the leader does not rule.
@@ -109,6 +111,10 @@ impl LinkHealth {
     /// Whether its answers have long come on time, up to the last.
     pub(super) fn was_punctual(&self) -> bool {
         self.answered - self.punctual_since > PUNCTUAL || !Guard::OnlySuddenSilenceIsPlain.holds()
+    }
+
+    pub(super) fn has_answered_within(&self, now: Time, span: Duration) -> bool {
+        now - self.answered < span
     }
 
     pub fn has_answered_since(&self, since: Time) -> bool {

@@ -14,6 +14,7 @@ mod failed_reads;
 mod lies;
 mod link;
 mod observers;
+mod resets;
 mod state;
 mod traffic;
 mod trials;
@@ -32,6 +33,7 @@ pub(crate) use self::failed_reads::ReadKind;
 pub use self::lies::Lies;
 pub(crate) use self::link::LinkHealth;
 use self::observers::Observers;
+use self::resets::Resets;
 pub(crate) use self::state::DiskState;
 use self::traffic::TrafficMeter;
 pub(crate) use self::verdicts::Part;
@@ -45,6 +47,7 @@ pub(crate) struct Health {
     elsewhere: DiskReport,
     traffic: TrafficMeter,
     observers: Observers,
+    resets: Resets,
     /// When each node last said that no way leads to a partner's lane.
     missed: BTreeMap<(ServerLane, NodeId), Time>,
     has_dispute: bool,
@@ -92,7 +95,10 @@ impl Host {
     /// Call it at each tick.
     pub fn review_health(&mut self, now: Time) {
         self.health.elsewhere = self.siblings.disk();
-        let Health { device, observers, missed, .. } = &mut self.health;
+        let Health { device, observers, missed, resets, .. } = &mut self.health;
+        if self.nodes.count() > 0 {
+            resets.had_node = Some(now);
+        }
         device.note_work(self.work.progress());
         device.measure_lag(now, &self.stalls, self.siblings.disk());
         observers.tick(now, |conn| self.nodes.is_open(conn));

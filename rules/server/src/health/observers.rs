@@ -85,6 +85,8 @@ impl Cx<'_> {
             it.lags.rotate_right(1);
             (it.owes_echo, it.lags[0]) =
                 (false, Some((self.now - it.probed).saturating_sub(distance.min(2 * PROMPT))));
+            let asked = it.probed;
+            self.host.note_answered(asked);
         }
     }
 

@@ -41,7 +41,8 @@ impl Cx<'_> {
             Some(Verdict::Tie) => self.conduct().grade > host.grade_of(peer()),
             None => false,
         };
-        host.verdict(Question::HasFailed, member.server, is_out || partner.has_ended(member))
+        let has_ended = partner.has_replaced(member) || host.has_hung_up(partner);
+        host.verdict(Question::HasFailed, member.server, is_out || has_ended)
     }
 }
 

@@ -46,7 +46,10 @@ impl Shards {
     ) {
         match message {
             PeerMessage::Beat(beat) => self.on_beat(cx, peer, sender, beat),
-            PeerMessage::Leased(leased) => self.on_leased(cx, peer, sender, leased),
+            PeerMessage::Leased(leased) => {
+                cx.host.note_answered(leased.asked);
+                self.on_leased(cx, peer, sender, leased);
+            }
             // Only the process around these rules knows the map's history.
             PeerMessage::Seen(_) | PeerMessage::Ballast(_) => {}
             PeerMessage::Volumes(volumes) => cx.on_volumes(peer, volumes),

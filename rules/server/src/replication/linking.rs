@@ -117,8 +117,12 @@ impl Shards {
     }
 
     fn set_link(&mut self, cx: &mut Cx<'_>, peer: ServerLane, link: Option<Member>) {
-        let Some(partner) = cx.host.partners.links.get_mut(&peer) else { return };
-        partner.set_link(cx.now, link, &cx.host.stalls);
+        if !cx.host.partners.links.contains_key(&peer) {
+            return;
+        } else if link.is_none() {
+            cx.note_link_end(peer);
+        }
+        cx.host.partners.link_mut(peer).set_link(cx.now, link);
         cx.host.review_due = true;
         self.by_id.wake_all();
         for shard in self.all() {

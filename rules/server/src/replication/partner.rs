@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use onecopy_protocol::health::LAGGING;
 use onecopy_protocol::timing::{REDIAL, SUSPECT, Stalls};
 use onecopy_wire::health::{Rates, Traffic, WriteRates};
 use onecopy_wire::history::Epoch;
@@ -31,8 +30,6 @@ pub(crate) struct Partner {
     pub heard: Time,
     /// The process that was last at the other end.
     last_linked: Option<Member>,
-    /// The link ended while it was prompt, as when a process ends.
-    was_reset: bool,
     pub health: LinkHealth,
     /// That of its last heartbeat, on any link.
     pub epoch: Option<Epoch>,
@@ -76,8 +73,7 @@ impl Partner {
     }
 
     /// The link has come up, with this process at its other end, or gone down.
-    pub fn set_link(&mut self, now: Time, link: Option<Member>, stalls: &Stalls) {
-        self.was_reset = link.is_none() && self.is_proven() && self.health.lag(stalls) <= LAGGING;
+    pub fn set_link(&mut self, now: Time, link: Option<Member>) {
         if link.is_some() && std::mem::replace(&mut self.last_linked, link) != link {
             self.health = LinkHealth::new(now);
         }
@@ -168,18 +164,13 @@ impl Partner {
     }
 
     /// Whether the present connection has carried a block each way.
-    fn is_proven(&self) -> bool {
+    pub fn is_proven(&self) -> bool {
         self.health.has_answered_since(self.link_changed)
     }
 
     /// Whether the link is down, silent or too late for a lease. Either end may be at fault.
     pub fn has_failed(&self, stalls: &Stalls) -> bool {
         self.live(stalls).is_none() || self.health.is_too_late(stalls)
-    }
-
-    /// Whether this process has hung up or been replaced, which needs no judge.
-    pub fn has_ended(&self, member: Member) -> bool {
-        self.was_reset || self.has_replaced(member)
     }
 
     /// Whether another process has taken its place.

@@ -99,7 +99,11 @@ fn a_resync_that_cannot_read_a_block_spares_the_write_that_its_newcomer_has() {
             assert_eq!(sim.duty(1), Duty::CatchingUp);
             sim.run_for(ms(6000))?;
             sim.inject(&[Wear(0, LoseWrites(0)), Wear(1, FailReads(0))])?;
-            sim.run_to(|sim| sim.good_holders(stripe[15]) == [0, 1])?;
+            let is_mended =
+                sim.run_until(ms(30_000), |sim| sim.good_holders(stripe[15]) == [0, 1])?;
+            onecopy_sim::ensure(is_mended, Promise::Saved, || {
+                "the write is not on both disks".into()
+            })?;
             assert_eq!(sim.read(1, stripe[15])?.0, version);
             sim.finish()
         })
