@@ -45,6 +45,7 @@ mod moves;
 mod node_lanes;
 #[cfg(debug_assertions)]
 mod notes;
+mod open_blocks;
 mod outages;
 #[cfg(debug_assertions)]
 mod pacer;
@@ -55,6 +56,7 @@ mod races;
 mod read_ahead;
 mod relays;
 mod reordering;
+mod resets;
 mod resync;
 #[cfg(debug_assertions)]
 mod resync_hints;

@@ -15,6 +15,7 @@ mod users;
 use std::sync::Arc;
 use std::time::Duration;
 
+use onecopy_protocol::guard::Guard;
 use onecopy_wire::activity::Waits;
 use onecopy_wire::credit::{Direction, FlowId};
 use onecopy_wire::session::ToNode;
@@ -43,6 +44,10 @@ const MOST_PARKED: usize = 512;
 const MOST_OPEN: usize = 1024;
 /// So many more are for light volumes, so that no other volume can keep their writes out.
 const KEPT_FOR_LIGHT: usize = 64;
+/// Of those, so many may be blocks that no credit covers. The rest is the most credit that a lane gives.
+const MOST_UNCREDITED: usize = MOST_OPEN / 2;
+/// The most blocks that a lane's mirrors keep for its disk. No single primary's lane has so many open.
+const MOST_MIRRORED: usize = MOST_OPEN * 3 / 2;
 /// Past this many held writes in a lane, the credential that has the most is pushed back.
 const MOST_HELD: usize = 512;
 /// A shard may hold so many even then, so that no credential can keep another's writes out of it.
@@ -59,6 +64,27 @@ impl Place {
     fn taken(&self) -> usize {
         Arc::strong_count(&self.0) - 1
     }
+}
+
+/// Whether a node has spent credit on a block that the primary writes by itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Cover {
+    /// It is the keep for a write that has a block.
+    Credited,
+    /// It is the keep for a discard, or belongs to a fold or a flatten.
+    Uncredited,
+}
+
+impl Cover {
+    pub fn of_keep(write_has_bytes: bool) -> Self {
+        if write_has_bytes { Self::Credited } else { Self::Uncredited }
+    }
+}
+
+/// Counts such a block, while it is read or until its write has committed.
+pub(crate) struct OwnPlaces {
+    _block: [Place; 2],
+    _uncredited: Option<Place>,
 }
 
 /// What an ordered write waits for. Only the first is load.
@@ -87,6 +113,9 @@ pub(crate) struct Admission {
     /// For the blocks of ordered writes: the lane's, and each volume's.
     blocks: Place,
     blocks_by_volume: Box<[Place; VOLUME_SLOTS]>,
+    uncredited: Place,
+    /// For the blocks that it mirrors, until they are stored.
+    mirrored: Place,
     /// For the reads that wait behind another.
     joined: Place,
 }
@@ -106,6 +135,8 @@ impl Admission {
             wall: Time::ZERO,
             held: Place::default(),
             blocks: Place::default(),
+            uncredited: Place::default(),
+            mirrored: Place::default(),
             joined: Place::default(),
             blocks_by_volume: Box::new(std::array::from_fn(|_| Place::default())),
         }
@@ -138,8 +169,35 @@ impl Admission {
 
     /// Whether it has memory for the block of another write, even from a flow that has none open.
     pub fn may_keep_block(&self, volume: VolumeId) -> bool {
-        let is_light = (self.blocks_by_volume[slot_of(volume)].taken() as f64) < LIGHT;
-        self.blocks.taken() < MOST_OPEN + if is_light { KEPT_FOR_LIGHT } else { 0 }
+        self.blocks.taken() < MOST_OPEN + if self.is_light(volume) { KEPT_FOR_LIGHT } else { 0 }
+    }
+
+    /// The same for a block that the primary writes by itself.
+    pub fn may_keep_own(&self, volume: VolumeId, cover: Cover) -> bool {
+        let is_within_share = cover == Cover::Credited
+            || self.uncredited.taken() < MOST_UNCREDITED
+            || self.is_light(volume);
+        is_within_share && self.may_keep_block(volume) || !Guard::OwnWritesAreAdmitted.holds()
+    }
+
+    pub fn places_for_own(&self, volume: VolumeId, cover: Cover) -> OwnPlaces {
+        OwnPlaces {
+            _block: self.places_for_block(volume),
+            _uncredited: (cover == Cover::Uncredited).then(|| self.uncredited.clone()),
+        }
+    }
+
+    /// Each primary has a limit of its own, but a lane may mirror any number of them.
+    pub fn may_mirror_block(&self) -> bool {
+        self.mirrored.taken() < MOST_MIRRORED || !Guard::MirrorsShareOneLimit.holds()
+    }
+
+    pub fn place_for_mirrored(&self) -> Place {
+        self.mirrored.clone()
+    }
+
+    fn is_light(&self, volume: VolumeId) -> bool {
+        (self.blocks_by_volume[slot_of(volume)].taken() as f64) < LIGHT
     }
 
     pub fn places_for_block(&self, volume: VolumeId) -> [Place; 2] {

@@ -50,6 +50,7 @@ impl Primary {
         {
             let readers = self.directory.drop_old_copy(cx, addr);
             let write = self.log.commit(cx, addr);
+            self.snapshots.note_commit(write.version);
             cx.host.review_due |= !self.hand_over.allows_writes();
             self.acknowledge(cx, &write, readers);
             self.free_copy_in_base(cx, addr);

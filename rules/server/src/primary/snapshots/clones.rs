@@ -82,8 +82,8 @@ impl Primary {
                     .map_or(Ok(()), Err);
             }
             Whereabouts::At(place) if !self.is_listed_as_lost(cx, place) => {
-                self.check_room(cx, copy, true)?;
-                self.load_for_snapshot(cx, place).flattens.insert(addr);
+                self.check_room_to_copy(cx, copy)?;
+                self.load_for_own(cx, place, copy).flattens.insert(addr);
                 return Err(Refused::ForNow);
             }
             _ => return Err(Refused::ForGood(Failure::Corrupt)),

@@ -92,8 +92,8 @@ impl Primary {
                 return Err(Refused::ForGood(Failure::Corrupt));
             }
             Need::HandOver(place) => {
-                self.check_room(cx, place, true)?;
-                self.load_for_snapshot(cx, block.addr).is_for_fold = true;
+                self.check_room_to_copy(cx, place)?;
+                self.load_for_own(cx, block.addr, place).is_for_fold = true;
             }
             Need::Pending => {}
             Need::None if block.discarded => return Ok(()),

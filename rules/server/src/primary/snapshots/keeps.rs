@@ -8,16 +8,10 @@ use onecopy_wire::session::Reply;
 use onecopy_wire::{BlockAddr, Version};
 
 use super::{Own, Refused, Stored};
-use crate::admission::Place;
+use crate::admission::Cover;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::repair::search::{LoadFailure, Wanted};
-
-/// One that is in the log.
-pub(super) struct Keep {
-    version: Version,
-    _places: Option<[Place; 2]>,
-}
 
 impl Primary {
     /// Whether a write of the block must wait for a read of the disk.
@@ -31,9 +25,14 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         addr: BlockAddr,
+        cover: Cover,
     ) -> bool {
-        let place = self.due_keep(cx, addr).and_then(|_| self.old_bytes(cx, addr).err());
-        place.map(|place| self.load_for_snapshot(cx, place).keeps.insert(addr)).is_some()
+        let old = self.due_keep(cx, addr).and_then(|_| self.old_bytes(cx, addr).err());
+        let waiting = old.map(|old| match cover {
+            Cover::Credited => self.load_for_snapshot(cx, old),
+            Cover::Uncredited => self.load_for_own(cx, old, addr),
+        });
+        waiting.map(|it| it.keeps.insert(addr)).is_some()
     }
 
     /// Call it before a node's write is ordered. Gives that write's reply, if it must not be.
@@ -42,10 +41,11 @@ impl Primary {
         &mut self,
         cx: &mut Cx<'_>,
         addr: BlockAddr,
+        cover: Cover,
     ) -> Option<Reply<'static>> {
         let place = self.due_keep(cx, addr)?;
         let old = self.old_bytes(cx, addr).or(Err(Refused::ForNow));
-        let write = old.and_then(|old| self.own_write(cx, place, old));
+        let write = old.and_then(|old| self.own_write(cx, (place, old), (addr.volume(), cover)));
         write.map(|it| self.order_keep(cx, addr, it)).err().map(Refused::reply)
     }
 
@@ -71,8 +71,9 @@ impl Primary {
         let is_current = self.old_bytes(cx, addr).err() == Some(loaded)
             && cx.disk.version(self.shard, loaded) == version;
         let due = self.due_keep(cx, addr).filter(|_| is_current);
-        if let Some(place) = due.filter(|_| self.writes.holds(addr)) {
-            match old.ok_or(Refused::ForNow).and_then(|old| self.own_write(cx, place, old)) {
+        if let Some((place, cover)) = due.zip(self.writes.cover_of_held(addr)) {
+            let old = old.ok_or(Refused::ForNow);
+            match old.and_then(|old| self.own_write(cx, (place, old), (addr.volume(), cover))) {
                 Ok(write) => self.order_keep(cx, addr, write),
                 Err(refused) => return self.refuse_held(cx, addr, refused.reply()),
             }
@@ -84,14 +85,14 @@ impl Primary {
     #[inline]
     pub(in crate::primary) fn awaits_keep(&self, addr: BlockAddr) -> bool {
         let keep = self.snapshots.keeps.get(&addr);
-        keep.is_some_and(|it| self.log.uncommitted(it.version).is_some())
+        keep.is_some_and(|&it| self.log.uncommitted(it).is_some())
     }
 
     /// Call it after commits.
     #[inline]
     pub(in crate::primary) fn forget_committed_keeps(&mut self) {
         if !self.snapshots.keeps.is_empty() {
-            self.snapshots.keeps.retain(|_, it| self.log.uncommitted(it.version).is_some());
+            self.snapshots.keeps.retain(|_, it| self.log.uncommitted(*it).is_some());
         }
     }
 
@@ -120,10 +121,8 @@ impl Primary {
     }
 
     fn order_keep(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, write: Own) {
-        let places =
-            write.block.is_some().then(|| cx.host.admission.places_for_block(addr.volume()));
         let version = self.order_own(cx, write);
-        self.snapshots.keeps.insert(addr, Keep { version, _places: places });
+        self.snapshots.keeps.insert(addr, version);
     }
 
     /// Where the block has to be kept before it changes, if anywhere.

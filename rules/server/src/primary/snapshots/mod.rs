@@ -25,7 +25,7 @@ use rustc_hash::FxHashMap;
 
 use self::cuts::Hold;
 use self::folds::Walk;
-use self::keeps::Keep;
+use crate::admission::{Cover, OwnPlaces};
 use crate::disk::Intact;
 use crate::inheritance::Whereabouts;
 use crate::lane::host::Cx;
@@ -40,8 +40,10 @@ const PRIMARY: NodeId = NodeId(0);
 #[derive(Default)]
 pub(super) struct Snapshots {
     holds: Vec<Hold>,
-    /// The latest of each of the volumes' blocks, until it has committed.
-    keeps: FxHashMap<BlockAddr, Keep>,
+    /// The latest keep of each of the volumes' blocks, until it has committed.
+    keeps: FxHashMap<BlockAddr, Version>,
+    /// Of the primary's own writes that have a block, until they commit.
+    places: FxHashMap<Version, OwnPlaces>,
     loads: FxHashMap<Wanted, Waiting>,
     /// The old bytes of which the log has said that a write waits for them.
     unreadable: BTreeSet<Wanted>,
@@ -59,6 +61,8 @@ struct Waiting {
     /// The clones' blocks that are to get a copy of them.
     flattens: BTreeSet<BlockAddr>,
     is_for_fold: bool,
+    /// For a write that no credit covers, so that no more is read than there is room to write.
+    places: Option<OwnPlaces>,
 }
 
 /// What a version of a block holds.
@@ -83,12 +87,20 @@ impl Snapshots {
     pub fn is_settled(&self) -> bool {
         self.holds.is_empty() && self.loads.is_empty()
     }
+
+    #[inline]
+    pub fn note_commit(&mut self, version: Version) {
+        if !self.places.is_empty() {
+            self.places.remove(&version);
+        }
+    }
 }
 
 impl Primary {
     pub fn on_snapshot_load(&mut self, cx: &mut Cx<'_>, load: Load, bytes: Bytes<'_>) {
         let Load { addr, version, .. } = load;
         let Some(waiting) = self.snapshots.loads.remove(&(addr, version)) else { return };
+        drop(waiting.places);
         let found = match bytes {
             Err(_) if !self.log.is_current(cx, addr, version) => Err(LoadFailure::NoAnswer),
             bytes => bytes.map(Stored::of),
@@ -121,6 +133,13 @@ impl Primary {
             cx.load(Load { shard, addr, version, term, purpose: Purpose::Snapshot });
             Waiting::default()
         })
+    }
+
+    /// The same for a write at `place` that no credit covers, whose room is held meanwhile.
+    fn load_for_own(&mut self, cx: &mut Cx<'_>, addr: BlockAddr, place: BlockAddr) -> &mut Waiting {
+        let waiting = self.load_for_snapshot(cx, addr);
+        waiting.places = Some(cx.host.admission.places_for_own(place.volume(), Cover::Uncredited));
+        waiting
     }
 
     /// What a block holds at its last or its published version, or else where to read that.
@@ -160,14 +179,32 @@ impl Primary {
         places.find(|&it| self.log.last_version(cx, it) != Version::ZERO)
     }
 
-    /// Asks for room, and copies the bytes, which may lie in the log.
-    fn own_write(&self, cx: &mut Cx<'_>, addr: BlockAddr, it: Stored<'_>) -> Result<Own, Refused> {
+    /// Asks for room, and copies the bytes, which may lie in the log. They count against `volume`.
+    fn own_write(
+        &self,
+        cx: &mut Cx<'_>,
+        (addr, it): (BlockAddr, Stored<'_>),
+        (volume, cover): (VolumeId, Cover),
+    ) -> Result<Own, Refused> {
         self.check_room(cx, addr, matches!(it, Stored::Bytes(_)))?;
         let block = match it {
-            Stored::Bytes(content) => Some(cx.disk.take_in(content).ok_or(Refused::ForNow)?),
+            Stored::Bytes(_) if !cx.host.admission.may_keep_own(volume, cover) => {
+                return Err(Refused::ForNow);
+            }
+            Stored::Bytes(content) => {
+                let block = cx.disk.take_in(content).ok_or(Refused::ForNow)?;
+                Some((block, cx.host.admission.places_for_own(volume, cover)))
+            }
             Stored::Zeros | Stored::Lost => None,
         };
         Ok(Own { addr, block, is_lost: matches!(it, Stored::Lost) })
+    }
+
+    /// Whether a fold or a flatten may read a block, to write it at `place`.
+    fn check_room_to_copy(&self, cx: &Cx<'_>, place: BlockAddr) -> Result<(), Refused> {
+        self.check_room(cx, place, true)?;
+        let has_room = cx.host.admission.may_keep_own(place.volume(), Cover::Uncredited);
+        has_room.then_some(()).ok_or(Refused::ForNow)
     }
 
     fn check_room(&self, cx: &Cx<'_>, addr: BlockAddr, has_bytes: bool) -> Result<(), Refused> {
@@ -181,7 +218,10 @@ impl Primary {
     fn order_own(&mut self, cx: &mut Cx<'_>, Own { addr, block, is_lost }: Own) -> Version {
         let (number, fingerprint) = (self.log.end().0, Fingerprint::default());
         let id = WriteId { node: PRIMARY, number, confirmed_below: number, fingerprint };
-        self.append(cx, addr, id, block, is_lost)
+        let (block, places) = block.unzip();
+        let version = self.append(cx, addr, id, block, is_lost);
+        self.snapshots.places.extend(places.map(|it| (version, it)));
+        version
     }
 
     fn write_own(
@@ -190,14 +230,15 @@ impl Primary {
         addr: BlockAddr,
         it: Stored<'_>,
     ) -> Result<(), Refused> {
-        self.own_write(cx, addr, it).map(|write| _ = self.order_own(cx, write))
+        let write = self.own_write(cx, (addr, it), (addr.volume(), Cover::Uncredited));
+        write.map(|it| _ = self.order_own(cx, it))
     }
 }
 
 /// A write of the primary's own, for which there is room.
 struct Own {
     addr: BlockAddr,
-    block: Option<Intact>,
+    block: Option<(Intact, OwnPlaces)>,
     is_lost: bool,
 }
 

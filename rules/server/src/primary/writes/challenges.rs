@@ -18,7 +18,7 @@ use onecopy_wire::{
 };
 
 use crate::ConnId;
-use crate::admission::Place;
+use crate::admission::{Cover, Place};
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::sessions::Caller;
@@ -52,6 +52,10 @@ impl HeldWrite {
         write
     }
 
+    fn cover(&self) -> Cover {
+        Cover::of_keep(self.block.is_some())
+    }
+
     fn is_in_line(&self, addr: BlockAddr) -> bool {
         self.caller.addr == addr && self.standing == Standing::InLine
     }
@@ -76,6 +80,10 @@ impl HeldWrites {
     /// Whether the block has one that is not in line.
     pub fn has(&self, addr: BlockAddr) -> bool {
         self.first_of(addr).is_some()
+    }
+
+    pub fn cover_of_first(&self, addr: BlockAddr) -> Option<Cover> {
+        self.first_of(addr).map(|at| self.0[at].cover())
     }
 
     pub fn has_write_of(&self, conn: ConnId, addr: BlockAddr) -> bool {
@@ -140,8 +148,17 @@ impl Primary {
         if write.content.is_some() || Guard::DiscardIsRival.holds() {
             self.writes.arrivals.note_write(arrival, sender.conn, addr, cx.host.stored_shards);
         }
-        if !is_suspect && !is_behind && !self.lacks_old_bytes(cx, addr) {
+        let lacks_old_bytes = self.lacks_old_bytes(cx, addr);
+        if !is_suspect && !is_behind && !lacks_old_bytes {
             return Some(arrival);
+        }
+        // No credit holds a discard back, and its old bytes would be read in vain.
+        if lacks_old_bytes
+            && write.content.is_none()
+            && !cx.host.admission.may_keep_own(addr.volume(), Cover::Uncredited)
+        {
+            cx.turn_away(caller, Reply::Busy);
+            return None;
         }
         self.hold(cx, caller, (request, write), arrival, |primary, cx, held| {
             held.standing = Standing::Wanted;
@@ -151,7 +168,7 @@ impl Primary {
             if write.if_version.is_none() {
                 primary.directory.expect_write(cx, addr);
             }
-            primary.awaits_old_bytes(cx, addr);
+            primary.awaits_old_bytes(cx, addr, held.cover());
         });
         None
     }
@@ -310,7 +327,7 @@ impl Primary {
     pub(in crate::primary) fn release_held(&mut self, cx: &mut Cx<'_>, addr: BlockAddr) {
         while let Some(at) = self.writes.held.first_of(addr)
             && self.writes.held.0[at].standing == Standing::Wanted
-            && !self.awaits_old_bytes(cx, addr)
+            && !self.awaits_old_bytes(cx, addr, self.writes.held.0[at].cover())
         {
             self.admit_held(cx, at);
         }

@@ -25,6 +25,7 @@ use self::retries::Ages;
 use self::settles::Settles;
 use self::turns::Turns;
 use self::writers::{Writer, Writers};
+use crate::admission::Cover;
 use crate::lane::host::Cx;
 use crate::primary::Primary;
 use crate::sessions::Caller;
@@ -57,6 +58,11 @@ impl Writes {
     /// Whether a write of the block has arrived, and has no version yet.
     pub fn holds(&self, addr: BlockAddr) -> bool {
         self.held.has(addr)
+    }
+
+    /// That of the keep for the first such write.
+    pub fn cover_of_held(&self, addr: BlockAddr) -> Option<Cover> {
+        self.held.cover_of_first(addr)
     }
 
     /// Those that wait for a block's turn.
