@@ -30,7 +30,6 @@ struct Pool {
 #[derive(Default)]
 pub struct Discards {
     pools: [Pool; POOLS],
-    pub len: usize,
 }
 
 impl Discards {
@@ -49,7 +48,6 @@ impl Discards {
         })?;
         let (_, chunk, offset) = locate(id);
         pool.chunks[chunk][offset..][..record.len()].copy_from_slice(record);
-        self.len += 1;
         Some(id)
     }
 
@@ -60,7 +58,6 @@ impl Discards {
 
     pub fn remove(&mut self, id: RecordId) -> Versions {
         self.pools[locate(id).0].unused.push(id);
-        self.len -= 1;
         self.get(id)
     }
 
@@ -123,7 +120,8 @@ mod tests {
                 assert_eq!(discards.remove(id), versions);
             }
         }
-        assert_eq!(discards.len, held.len());
+        let in_use = discards.pools.iter().map(|it| it.count - it.unused.len());
+        assert_eq!(in_use.sum::<usize>(), held.len());
         assert!(held.into_iter().all(|(id, versions)| discards.get(id) == versions));
         assert_eq!(Discards::default().add(longest, 1), None);
     }

@@ -1,10 +1,13 @@
 //! The places of blocks, a stripe at a time, in 20.5 bytes each whatever their versions are.
-//! A stripe that holds only discards has a shorter form.
+//! A stripe that holds only discards has a shorter form, and so has one of few blocks.
 
 use onecopy_server_rules::disk::{Cause, Flaw};
-use onecopy_wire::Version;
+use onecopy_wire::block::STRIPE_BLOCKS;
+use onecopy_wire::{BlockAddr, Version};
+use smallvec::SmallVec;
 
 use super::discards::{Discards, RecordId};
+use super::within_stripe;
 use crate::device::Slot;
 use crate::format::{Body, Location, Place, STRIPE, Sum};
 
@@ -21,6 +24,9 @@ const CAUSES: [Option<Cause>; 4] =
 
 /// Each shard's last chunk is partly empty, and a server may have hundreds of shards.
 const CHUNK: usize = 1 << 10;
+
+/// With more blocks than this, a leaf costs each under 50 bytes.
+const MOST_LONE: usize = 6;
 
 pub type LeafId = u32;
 
@@ -39,13 +45,64 @@ struct Packed {
     slot: Slot,
 }
 
-#[derive(Default, PartialEq, Eq)]
+impl Packed {
+    /// The low four bits of `notes` are its own.
+    fn place(self, notes: u64) -> Place {
+        let Self { version, sum, slot } = self;
+        let sum = if notes & HAS_CRC == 0 { Sum::Checksum(sum) } else { Sum::Crc(sum as u32) };
+        let body = match slot {
+            EMPTY => Body::Empty,
+            ERASED => Body::Erased,
+            slot => Body::At(Location { slot, sum }),
+        };
+        let is_lost = notes & IS_LOST != 0;
+        let flaw = CAUSES[(notes & CAUSE) as usize].map(|cause| Flaw { cause, is_lost });
+        Place { version: Version(version), body, flaw }
+    }
+}
+
+/// A block whose stripe has no leaf.
+#[derive(Clone, Copy)]
+#[repr(C, packed)]
+pub struct Lone {
+    addr: BlockAddr,
+    block: Packed,
+    notes: u8,
+}
+
+impl Lone {
+    pub fn addr(&self) -> BlockAddr {
+        self.addr
+    }
+
+    /// Of its stripe.
+    pub fn first(&self) -> BlockAddr {
+        BlockAddr(self.addr().stripe() * STRIPE_BLOCKS)
+    }
+
+    pub fn shares_stripe(&self, other: &Self) -> bool {
+        self.first() == other.first()
+    }
+
+    pub fn place(&self) -> Place {
+        { self.block }.place(self.notes.into())
+    }
+}
+
+/// A stripe in either form.
+#[derive(Clone, Copy)]
+pub enum Stripe<'a> {
+    Leaf(LeafId),
+    Lone(&'a [Lone]),
+}
+
+#[derive(Default)]
 struct Leaf {
     blocks: [Packed; STRIPE],
     notes: u64,
 }
 
-const _: () = assert!(size_of::<Leaf>() == 328);
+const _: () = assert!(size_of::<Leaf>() == 328 && size_of::<Lone>() == 29);
 
 /// Leaves, each with the places of one stripe.
 #[derive(Default)]
@@ -56,17 +113,11 @@ pub struct Leaves {
     count: usize,
     unused: Vec<LeafId>,
     discards: Discards,
-    /// Of those that are not unwritten.
-    pub block_count: usize,
 }
 
 impl Leaves {
-    pub fn len(&self) -> usize {
-        self.count - self.unused.len() + self.discards.len
-    }
-
     /// A leaf of unwritten blocks.
-    pub fn add(&mut self) -> LeafId {
+    fn add(&mut self) -> LeafId {
         self.unused.pop().unwrap_or_else(|| {
             if self.chunks.last().is_none_or(|chunk| chunk.len() == CHUNK) {
                 // A small shard should not take a huge page.
@@ -93,12 +144,38 @@ impl Leaves {
         let Leaf { blocks, notes } = self.leaf(leaf);
         let has_only_discards = *notes == 0 && blocks.iter().all(|it| it.slot == EMPTY);
         let versions = has_only_discards.then(|| blocks.map(|it| it.version));
+        let versions = versions.filter(|it| *it != [0; STRIPE]);
         let Some(record) = versions.and_then(|it| self.discards.add(it, SHORT)) else {
             return leaf;
         };
-        *self.leaf_mut(leaf) = Leaf::default();
-        self.unused.push(leaf);
+        self.free(leaf);
         SHORT + record
+    }
+
+    /// A leaf with these blocks of one stripe.
+    pub fn gather(&mut self, blocks: &[Lone]) -> LeafId {
+        let id = self.add();
+        let leaf = self.leaf_mut(id);
+        for &Lone { addr, block, notes } in blocks {
+            leaf.blocks[within_stripe(addr)] = block;
+            leaf.notes |= u64::from(notes) << (4 * within_stripe(addr));
+        }
+        id
+    }
+
+    /// The reverse, if it has few. `addr` is in its stripe.
+    pub fn scatter(&mut self, id: LeafId, addr: BlockAddr) -> Option<SmallVec<[Lone; MOST_LONE]>> {
+        let written = record(id).is_none().then(|| self.written(id));
+        let written = written.filter(|it| it.count_ones() as usize <= MOST_LONE)?;
+        let leaf = self.leaf(id);
+        let blocks = (0..STRIPE).filter(|at| written >> at & 1 == 1).map(|at| Lone {
+            addr: BlockAddr(addr.stripe() * STRIPE_BLOCKS + at as u64),
+            block: leaf.blocks[at],
+            notes: (leaf.notes >> (4 * at) & 15) as u8,
+        });
+        let blocks = blocks.collect();
+        self.free(id);
+        Some(blocks)
     }
 
     #[cfg(test)]
@@ -108,23 +185,34 @@ impl Leaves {
 
     /// Gives a leaf back, and returns what it held.
     pub fn remove(&mut self, leaf: LeafId) -> [Place; STRIPE] {
-        let leaf = self.expand(leaf);
-        self.unused.push(leaf);
-        std::array::from_fn(|at| self.replace(leaf, at, Place::default()))
+        let (places, leaf) = (self.places(Stripe::Leaf(leaf)), self.expand(leaf));
+        self.free(leaf);
+        places
     }
 
-    pub fn is_unwritten(&self, leaf: LeafId) -> bool {
-        *self.leaf(leaf) == Leaf::default()
+    /// A bit for each block that is not unwritten, in a leaf that can be changed.
+    pub fn written(&self, leaf: LeafId) -> u16 {
+        let Leaf { blocks, notes } = self.leaf(leaf);
+        let is_written = |at: usize| blocks[at] != Packed::default() || notes >> (4 * at) & 15 != 0;
+        (0..STRIPE).fold(0, |bits, at| bits | u16::from(is_written(at)) << at)
     }
 
-    pub fn has_flaw(&self, leaf: LeafId) -> bool {
-        record(leaf).is_none() && self.leaf(leaf).notes & (u64::MAX / 15 * CAUSE) != 0
+    pub fn has_flaw(&self, stripe: Stripe<'_>) -> bool {
+        match stripe {
+            Stripe::Leaf(leaf) => {
+                record(leaf).is_none() && self.leaf(leaf).notes & (u64::MAX / 15 * CAUSE) != 0
+            }
+            Stripe::Lone(blocks) => blocks.iter().any(|it| u64::from(it.notes) & CAUSE != 0),
+        }
     }
 
-    pub fn newest(&self, leaf: LeafId) -> Version {
-        Version(match record(leaf) {
-            Some(record) => self.discards.get(record).into_iter().fold(0, u64::max),
-            None => self.leaf(leaf).blocks.iter().map(|it| it.version).fold(0, u64::max),
+    pub fn newest(&self, stripe: Stripe<'_>) -> Version {
+        Version(match stripe {
+            Stripe::Leaf(leaf) => match record(leaf) {
+                Some(record) => self.discards.get(record).into_iter().fold(0, u64::max),
+                None => self.leaf(leaf).blocks.iter().map(|it| it.version).fold(0, u64::max),
+            },
+            Stripe::Lone(blocks) => blocks.iter().map(|it| it.block.version).fold(0, u64::max),
         })
     }
 
@@ -134,36 +222,32 @@ impl Leaves {
         blocks.map(|it| it.slot).filter(|slot| ![EMPTY, ERASED].contains(slot))
     }
 
-    pub fn places(&self, leaf: LeafId) -> [Place; STRIPE] {
-        match record(leaf) {
-            Some(record) => {
-                self.discards.get(record).map(|it| Place::sound(Version(it), Body::Empty))
+    pub fn places(&self, stripe: Stripe<'_>) -> [Place; STRIPE] {
+        match stripe {
+            Stripe::Leaf(leaf) => match record(leaf) {
+                Some(record) => {
+                    self.discards.get(record).map(|it| Place::sound(Version(it), Body::Empty))
+                }
+                None => std::array::from_fn(|at| self.get(leaf, at)),
+            },
+            Stripe::Lone(blocks) => {
+                let mut places = [Place::default(); STRIPE];
+                blocks.iter().for_each(|it| places[within_stripe(it.addr)] = it.place());
+                places
             }
-            None => std::array::from_fn(|at| self.get(leaf, at)),
         }
     }
 
     pub fn get(&self, leaf: LeafId, at: usize) -> Place {
         if record(leaf).is_some() {
-            return self.places(leaf)[at];
+            return self.places(Stripe::Leaf(leaf))[at];
         }
         let leaf = self.leaf(leaf);
-        let (Packed { version, sum, slot }, notes) = (leaf.blocks[at], leaf.notes >> (4 * at));
-        let sum = if notes & HAS_CRC == 0 { Sum::Checksum(sum) } else { Sum::Crc(sum as u32) };
-        let body = match slot {
-            EMPTY => Body::Empty,
-            ERASED => Body::Erased,
-            slot => Body::At(Location { slot, sum }),
-        };
-        let is_lost = notes & IS_LOST != 0;
-        let flaw = CAUSES[(notes & CAUSE) as usize].map(|cause| Flaw { cause, is_lost });
-        Place { version: Version(version), body, flaw }
+        leaf.blocks[at].place(leaf.notes >> (4 * at))
     }
 
     pub fn replace(&mut self, leaf: LeafId, at: usize, place: Place) -> Place {
         let old = self.get(leaf, at);
-        self.block_count += usize::from(!place.is_unwritten());
-        self.block_count -= usize::from(!old.is_unwritten());
         let (slot, sum, mut notes) = match place.body {
             Body::Empty => (EMPTY, 0, 0),
             Body::Erased => (ERASED, 0, 0),
@@ -178,6 +262,11 @@ impl Leaves {
         leaf.blocks[at] = Packed { version: place.version.0, sum, slot };
         leaf.notes = leaf.notes & !(15 << (4 * at)) | notes << (4 * at);
         old
+    }
+
+    fn free(&mut self, leaf: LeafId) {
+        *self.leaf_mut(leaf) = Leaf::default();
+        self.unused.push(leaf);
     }
 
     fn leaf_mut(&mut self, leaf: LeafId) -> &mut Leaf {

@@ -4,11 +4,18 @@
 
 mod discards;
 mod leaves;
+mod namesakes;
+mod parts;
+mod region;
 mod shard;
 mod tally;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
+use onecopy_server_rules::disk::RegionSet;
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 use shard::{Order, ShardIndex};
@@ -29,7 +36,8 @@ pub struct Cursor {
 pub struct Index {
     shards: BTreeMap<ShardId, ShardIndex>,
     volumes: BTreeSet<VolumeId>,
-    has_dropped: bool,
+    /// Those that may have stripes of dropped volumes.
+    unreaped: BTreeSet<ShardId>,
     /// Of all shards, as each commit needs them.
     counts: Counts,
 }
@@ -42,7 +50,7 @@ struct Counts {
 
 impl Counts {
     fn of(shard: &ShardIndex) -> Self {
-        Self { stripes: shard.leaves.len(), blocks: shard.leaves.block_count }
+        shard.counts
     }
 
     fn replace(&mut self, old: Self, new: Self) {
@@ -80,30 +88,41 @@ impl Index {
     }
 
     pub fn blocks_by_volume(&self, shard: ShardId) -> impl Iterator<Item = (VolumeId, i64)> {
-        self.shards.get(&shard).into_iter().flat_map(|shard| shard.blocks_by_volume.clone())
+        self.shards.get(&shard).into_iter().flat_map(|it| it.parts.blocks()).filter(|it| it.1 > 0)
+    }
+
+    pub fn regions_of(&self, shard: ShardId, volume: VolumeId) -> RegionSet {
+        self.shards.get(&shard).map_or(RegionSet::NONE, |it| it.parts.regions(volume))
+    }
+
+    /// In rising order, every id from that of `from` on which has a block of its number, and rarely
+    /// another. It knows only of the numbers that a snapshot can have.
+    pub fn ids_with(&self, shard: ShardId, from: BlockAddr) -> impl Iterator<Item = VolumeId> {
+        self.shards.get(&shard).into_iter().flat_map(move |it| it.namesakes.ids(from))
     }
 
     /// Takes in an index of other shards.
     pub fn absorb(&mut self, mut other: Self) {
         self.shards.append(&mut other.shards);
         self.volumes.append(&mut other.volumes);
-        self.has_dropped |= other.has_dropped;
+        self.unreaped.append(&mut other.unreaped);
         self.counts.replace(Counts::default(), other.counts);
     }
 
     /// Takes the chosen shards out.
     pub fn extract(&mut self, is_chosen: impl Fn(ShardId) -> bool) -> Self {
         let shards = BTreeMap::from_iter(self.shards.extract_if(.., |&shard, _| is_chosen(shard)));
-        let volumes = shards.values().flat_map(ShardIndex::volumes).collect();
+        let volumes = shards.values().flat_map(|it| it.parts.blocks()).map(|it| it.0).collect();
+        let unreaped = self.unreaped.extract_if(.., |&shard| is_chosen(shard)).collect();
         let mut counts = Counts::default();
         shards.values().for_each(|shard| counts.replace(Counts::default(), Counts::of(shard)));
         self.counts.replace(counts, Counts::default());
-        Self { shards, volumes, has_dropped: self.has_dropped, counts }
+        Self { shards, volumes, unreaped, counts }
     }
 
     /// The slots of all blocks, in no order, with those that are still to be reaped.
     pub fn slots(&self) -> impl Iterator<Item = Slot> {
-        self.shards.values().flat_map(|shard| shard.leaves.slots())
+        self.shards.values().flat_map(ShardIndex::slots)
     }
 
     pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
@@ -177,20 +196,26 @@ impl Index {
 
     /// Hides the volume's blocks at once. [`Self::reap`] gives up their places.
     pub fn drop_volume(&mut self, volume: VolumeId) {
-        self.has_dropped |= self.volumes.remove(&volume);
-        self.shards.values_mut().for_each(|shard| shard.drop_volume(volume));
+        if self.volumes.remove(&volume) {
+            let shards = self.shards.iter_mut();
+            self.unreaped
+                .extend(shards.filter_map(|(&id, it)| it.drop_volume(volume).then_some(id)));
+        }
     }
 
     pub fn has_dropped(&self) -> bool {
-        self.has_dropped
+        !self.unreaped.is_empty()
     }
 
     /// Removes one stripe of a dropped volume.
     pub fn reap(&mut self) -> Option<[Place; STRIPE]> {
-        let stripe =
-            self.shards.values_mut().find_map(|it| self.counts.follow(it, ShardIndex::reap));
-        self.has_dropped = stripe.is_some();
-        stripe
+        loop {
+            let shard = self.shards.get_mut(self.unreaped.first()?).expect("it has dropped some");
+            match self.counts.follow(shard, ShardIndex::reap) {
+                None => self.unreaped.pop_first(),
+                stripe => return stripe,
+            };
+        }
     }
 }
 
@@ -204,69 +229,21 @@ pub fn addresses(first: BlockAddr) -> impl Iterator<Item = BlockAddr> {
     (first.0..=first.0 | (STRIPE_BLOCKS - 1)).map(BlockAddr)
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::format::{Body, Location, Sum};
+fn within_stripe(addr: BlockAddr) -> usize {
+    (addr.0 % STRIPE_BLOCKS) as usize
+}
 
-    const BLOCKS: u64 = 16_000;
-
-    /// Writes blocks that lie `step` apart, discards them, and moves on. Gives the bytes that each
-    /// leaves behind, once the first round has made room for the live ones.
-    fn cost_of_a_discard(step: u64) -> f64 {
-        let (mut index, shard, mut version) = (Index::default(), ShardId(0), Version(1 << 44));
-        let written = Body::At(Location { slot: 9, sum: Sum::Checksum(9) });
-        let mut round = |round: u64| {
-            for body in [written, Body::Empty] {
-                for number in round * BLOCKS..(round + 1) * BLOCKS {
-                    let addr = BlockAddr::new(VolumeId(1), number * step);
-                    version = version.next();
-                    index.replace(shard, addr, Place::sound(version, body));
-                    assert_eq!(index.get(shard, addr), Place::sound(version, body));
-                }
-            }
-            assert_eq!(index.blocks().count() as u64, (round + 1) * BLOCKS);
-            assert_eq!(index.block_count() as u64, (round + 1) * BLOCKS);
-            index.shards[&shard].memory()
-        };
-        let memory = [0, 1, 2, 3, 4].map(&mut round);
-        (memory[4] - memory[0]) as f64 / (4 * BLOCKS) as f64
+/// Replaces a stretch of a list. That keeps little spare room, as most of the index is in lists.
+fn splice<T: Copy>(list: &mut Vec<T>, old: Range<usize>, new: &[T]) {
+    if old.len() == new.len() {
+        return list[old].copy_from_slice(new);
     }
-
-    #[test]
-    fn a_stripe_of_discards_takes_little_memory() {
-        let (alone, together) = (cost_of_a_discard(STRIPE_BLOCKS), cost_of_a_discard(1));
-        assert!(alone < 32.0 && together < 4.0, "{alone} and {together} bytes");
+    let length = list.len() - old.len() + new.len();
+    if length > list.capacity() {
+        list.reserve_exact(length + length / 8 - list.len());
     }
-
-    #[test]
-    fn the_totals_follow_every_change_of_the_shards() {
-        let check = |index: &Index| {
-            let counts = || index.shards.values().map(Counts::of);
-            assert_eq!(index.stripe_count(), counts().map(|it| it.stripes).sum::<usize>());
-            assert_eq!(index.block_count(), counts().map(|it| it.blocks).sum::<usize>());
-        };
-        let mut index = Index::default();
-        for number in 0..200 {
-            let addr = BlockAddr::new(VolumeId(1 + number % 2), u64::from(number % 90) * 5);
-            let place = Place::sound(Version(u64::from(number) + 1), Body::Empty);
-            index.replace(ShardId(number % 3), addr, place);
-        }
-        let part = index.extract(|shard| shard == ShardId(1));
-        [&index, &part].into_iter().for_each(check);
-        index.absorb(part);
-        assert_eq!(index.block_count(), 90);
-        index.drop_volume(VolumeId(1));
-        while index.reap().is_some() {
-            check(&index);
-        }
-        assert_eq!(index.block_count(), 45);
-    }
-
-    // A known issue: a discard's version must outlast any disk that may come back.
-    #[test]
-    #[should_panic(expected = "a discard takes memory")]
-    fn discarded_blocks_take_no_memory() {
-        assert!(cost_of_a_discard(STRIPE_BLOCKS) < 1.0, "a discard takes memory");
+    list.splice(old, new.iter().copied());
+    if list.capacity() > length + length / 4 {
+        list.shrink_to(length + length / 8);
     }
 }

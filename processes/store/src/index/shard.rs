@@ -1,140 +1,99 @@
 //! One shard's part of the index.
 //!
 //! The regions cut even a full-size shard into sorted lists of a few thousand stripes, so no table
-//! is ever rehashed, and a volume is dropped by unhooking its lists.
+//! is ever rehashed. A large volume is dropped by hiding it, and then leaves a region at a time.
 
 use std::collections::BTreeMap;
+use std::mem;
 
-use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
+use onecopy_wire::block::REGIONS;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
-use smallvec::SmallVec;
 
-use super::leaves::{LeafId, Leaves};
-use super::{Tally, addresses, order};
+use super::leaves::{Leaves, Stripe};
+use super::namesakes::Namesakes;
+use super::parts::{Growth, Part, Parts, Sums};
+use super::region::Region;
+use super::{Counts, Tally, addresses, order, within_stripe};
+use crate::device::Slot;
 use crate::format::{Place, STRIPE};
 
 /// A region, and an address in it or before it.
 pub type Order = (usize, BlockAddr);
 
-/// One volume's part of a region.
-#[derive(Default)]
-struct VolumePart {
-    volume: VolumeId,
-    digest: u64,
-    tally: Tally,
-    /// In address order.
-    stripes: Vec<StripeRef>,
-}
-
-#[derive(Clone, Copy)]
-#[repr(C, packed(4))]
-struct StripeRef {
-    stripe: u64,
-    leaf: LeafId,
-}
-
-impl VolumePart {
-    fn find(&self, addr: BlockAddr) -> Result<usize, usize> {
-        self.stripes.binary_search_by_key(&addr.stripe(), |entry| entry.stripe)
-    }
-
-    /// Its stripes from the one at `from` on.
-    fn leaves(&self, region: usize, from: Order) -> impl Iterator<Item = (Order, LeafId)> {
-        let skip = if region == from.0 { self.find(from.1).unwrap_or_else(|at| at) } else { 0 };
-        (self.stripes[skip..].iter())
-            .map(move |it| ((region, BlockAddr(it.stripe * STRIPE_BLOCKS)), it.leaf))
-    }
-
-    fn insert(&mut self, at: usize, entry: StripeRef) {
-        // Doubling would waste half a byte a block.
-        if self.stripes.len() == self.stripes.capacity() {
-            self.stripes.reserve_exact(self.stripes.len() / 8 + 2);
-        }
-        self.stripes.insert(at, entry);
-    }
-}
-
 #[derive(Default)]
 pub struct ShardIndex {
-    /// The runs of each region, by volume. Empty until the shard has a block.
-    regions: Vec<SmallVec<[VolumePart; 1]>>,
-    pub leaves: Leaves,
-    /// The sum of the runs' own.
+    /// Empty until the shard has a block.
+    regions: Vec<Region>,
+    leaves: Leaves,
+    pub parts: Parts,
+    pub namesakes: Namesakes,
     pub tally: Tally,
-    /// Each volume's part of its blocks.
-    pub blocks_by_volume: BTreeMap<VolumeId, i64>,
+    /// With the stripes that are still to be reaped.
+    pub counts: Counts,
+    /// The regions that still list the stripes of a dropped volume. No sum has those.
+    hidden: BTreeMap<VolumeId, [bool; REGIONS]>,
     /// Of dropped volumes. Their leaves and slots are given back bit by bit.
-    dropped: Vec<VolumePart>,
+    dropped: Vec<Region>,
 }
 
 impl ShardIndex {
-    pub fn volumes(&self) -> impl Iterator<Item = VolumeId> {
-        self.regions.iter().flatten().map(|run| run.volume)
-    }
-
-    /// Each with its region.
-    fn runs(&self, from_region: usize) -> impl Iterator<Item = (usize, &VolumePart)> {
-        let regions = self.regions.iter().enumerate().skip(from_region);
-        regions.flat_map(|(region, runs)| runs.iter().map(move |run| (region, run)))
-    }
-
     pub fn get(&self, addr: BlockAddr) -> Option<Place> {
-        let runs = self.regions.get(addr.region())?;
-        let run = &runs[find_run(runs, addr.volume()).ok()?];
-        Some(self.leaves.get(run.stripes[run.find(addr).ok()?].leaf, within_stripe(addr)))
+        let region = addr.region();
+        if self.is_hidden(region, addr.volume()) {
+            return None;
+        }
+        self.regions.get(region)?.get(&self.leaves, addr)
     }
 
     /// As [`super::Index::swap`]. Says whether the volume may be new to the shard.
     pub fn swap(&mut self, first: BlockAddr, places: &mut [Place]) -> bool {
-        self.regions.resize_with(REGIONS, SmallVec::new);
-        let (runs, volume) = (&mut self.regions[first.region()], first.volume());
-        let at = find_run(runs, volume).unwrap_or_else(|at| {
-            runs.insert(at, VolumePart { volume, ..VolumePart::default() });
-            at
+        self.regions.resize_with(REGIONS, Region::default);
+        let (at, volume) = (first.region(), first.volume());
+        if self.hidden.get_mut(&volume).is_some_and(|it| mem::take(&mut it[at])) {
+            self.dropped.push(self.regions[at].extract(volume));
+        }
+        let (region, mut change) = (&mut self.regions[at], Sums::default());
+        let (had, has) = region.change(&mut self.leaves, first, |leaves, leaf| {
+            let had = leaves.written(leaf);
+            for (addr, place) in addresses(first).zip(places) {
+                let old = leaves.replace(leaf, within_stripe(addr), *place);
+                change += Sums::of_change(addr, old, mem::replace(place, old));
+            }
+            (had, leaves.written(leaf))
         });
-        let run = &mut runs[at];
-        let is_new = run.stripes.is_empty();
-        let at = run.find(first).unwrap_or_else(|at| {
-            run.insert(at, StripeRef { stripe: first.stripe(), leaf: self.leaves.add() });
-            at
-        });
-        let (leaf, mut change) = (self.leaves.expand(run.stripes[at].leaf), Tally::default());
-        for (addr, place) in addresses(first).zip(places) {
-            let old = self.leaves.replace(leaf, within_stripe(addr), *place);
-            run.digest ^= addr.digest(old.version) ^ addr.digest(place.version);
-            change += Tally::of(*place) - Tally::of(old);
-            *place = old;
+        region.digest ^= change.digest;
+        region.damaged += change.tally.damaged;
+        self.tally += change.tally;
+        self.note_written(first, had, has);
+        let growth = self.parts.note(volume, at, change);
+        if growth == Growth::Outgrown {
+            let sums = self.parts.regions(volume).iter().map(|it| (it, self.sums(it, volume)));
+            self.parts.enlarge(volume, sums.collect());
         }
-        run.tally += change;
-        self.tally += change;
-        if change.blocks != 0 {
-            *self.blocks_by_volume.entry(volume).or_default() += change.blocks;
-        }
-        if self.leaves.is_unwritten(leaf) {
-            run.stripes.remove(at);
-            self.leaves.remove(leaf);
-        } else {
-            run.stripes[at].leaf = self.leaves.shrink(leaf);
-        }
-        is_new
+        growth == Growth::Began
     }
 
+    /// Without what even a shard with one block takes.
     #[cfg(test)]
     pub fn memory(&self) -> usize {
-        let references: usize = self.runs(0).map(|(_, run)| run.stripes.capacity()).sum();
-        references * size_of::<StripeRef>() + self.leaves.memory()
+        let lists: usize = self.regions.iter().map(Region::memory).sum();
+        lists + self.leaves.memory() + self.parts.memory() + self.namesakes.memory()
     }
 
     pub fn digests(&self) -> Vec<u64> {
-        let mut digests = vec![0; REGIONS];
-        self.runs(0).for_each(|(region, run)| digests[region] ^= run.digest);
-        digests
+        (0..REGIONS).map(|at| self.regions.get(at).map_or(0, |it| it.digest)).collect()
+    }
+
+    /// In no order, with those that are still to be reaped.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> {
+        let lone = self.regions.iter().chain(&self.dropped).flat_map(Region::lone_places);
+        self.leaves.slots().chain(lone.filter_map(Place::slot))
     }
 
     pub fn stripes(&self, from: Order) -> impl Iterator<Item = (Order, [Place; STRIPE])> {
-        self.runs(from.0)
-            .flat_map(move |(region, run)| run.leaves(region, from))
-            .map(|(at, leaf)| (at, self.leaves.places(leaf)))
+        self.starts(from).flat_map(move |start| {
+            self.shown(start).map(move |(first, it)| ((start.0, first), self.leaves.places(it)))
+        })
     }
 
     pub fn region_after(
@@ -142,57 +101,115 @@ impl ShardIndex {
         from: Order,
         after: Version,
     ) -> impl Iterator<Item = (BlockAddr, Place)> {
-        self.region(from, move |leaf| self.leaves.newest(leaf) > after)
+        self.region(from, move |stripe| self.leaves.newest(stripe) > after)
             .filter(move |(_, place)| place.version > after)
     }
 
-    /// The places from `from` to the end of its region, in the leaves that are wanted.
+    /// The places from `from` to the end of its region, in the stripes that are wanted.
     pub fn region(
         &self,
         from: Order,
-        is_wanted: impl Fn(LeafId) -> bool,
+        is_wanted: impl Fn(Stripe<'_>) -> bool,
     ) -> impl Iterator<Item = (BlockAddr, Place)> {
-        (self.regions.get(from.0).into_iter().flatten())
-            .flat_map(move |run| run.leaves(from.0, from))
-            .filter(move |&(_, leaf)| is_wanted(leaf))
-            .flat_map(|((_, first), leaf)| addresses(first).zip(self.leaves.places(leaf)))
+        (self.shown(from).filter(move |&(_, stripe)| is_wanted(stripe)))
+            .flat_map(|(first, stripe)| addresses(first).zip(self.leaves.places(stripe)))
             .filter(move |&(addr, _)| addr >= from.1)
     }
 
     pub fn damaged(&self, after: Option<Order>) -> impl Iterator<Item = BlockAddr> {
-        let from = after.unwrap_or_default();
-        (self.runs(from.0).take_while(|_| self.tally.damaged > 0))
-            .filter(|(_, run)| run.tally.damaged > 0)
-            .flat_map(move |(region, run)| run.leaves(region, from))
-            .filter(|&(_, leaf)| self.leaves.has_flaw(leaf))
-            .flat_map(|((_, first), leaf)| addresses(first).zip(self.leaves.places(leaf)))
+        (self.starts(after.unwrap_or_default()).take_while(|_| self.tally.damaged > 0))
+            .filter(|start| self.regions[start.0].damaged > 0)
+            .flat_map(|start| self.region(start, |stripe| self.leaves.has_flaw(stripe)))
             .filter(move |&(addr, place)| place.flaw.is_some() && Some(order(addr)) > after)
             .map(|(addr, _)| addr)
     }
 
-    pub fn drop_volume(&mut self, volume: VolumeId) {
-        self.blocks_by_volume.remove(&volume);
-        let take = |runs: &mut SmallVec<_>| Some(runs.remove(find_run(runs, volume).ok()?));
-        for run in self.regions.iter_mut().filter_map(take) {
-            self.tally = self.tally - run.tally;
-            self.dropped.push(run);
+    /// Says whether it had anything of the volume.
+    pub fn drop_volume(&mut self, volume: VolumeId) -> bool {
+        match self.parts.remove(volume) {
+            None => return false,
+            Some(Part::Small(regions)) => {
+                for at in regions.iter() {
+                    let sums = self.sums(at, volume);
+                    if sums.written > 0 {
+                        self.regions[at].digest ^= sums.digest;
+                        self.regions[at].damaged -= sums.tally.damaged;
+                        self.tally = self.tally - sums.tally;
+                        self.dropped.push(self.regions[at].extract(volume));
+                    }
+                }
+            }
+            Some(Part::Large(part)) => {
+                for at in 0..REGIONS {
+                    if part.tally.damaged > 0 && self.regions[at].damaged > 0 {
+                        self.regions[at].damaged -= self.sums(at, volume).tally.damaged;
+                    }
+                    self.regions[at].digest ^= part.digests[at];
+                }
+                self.tally = self.tally - part.tally;
+                self.hidden.insert(volume, [true; REGIONS]);
+            }
         }
+        true
     }
 
     pub fn reap(&mut self) -> Option<[Place; STRIPE]> {
         loop {
-            match self.dropped.last_mut()?.stripes.pop() {
-                Some(entry) => return Some(self.leaves.remove(entry.leaf)),
-                None => self.dropped.pop(),
+            if let Some(dropped) = self.dropped.last_mut() {
+                let Some((first, places)) = dropped.pop(&mut self.leaves) else {
+                    self.dropped.pop();
+                    continue;
+                };
+                let written = places.iter().rev().map(|it| u16::from(!it.is_unwritten()));
+                self.note_written(first, written.fold(0, |bits, it| bits << 1 | it), 0);
+                return Some(places);
+            }
+            self.dropped.shrink_to_fit();
+            let mut hidden = self.hidden.first_entry()?;
+            let Some(at) = hidden.get().iter().position(|&it| it) else {
+                hidden.remove();
+                continue;
             };
+            hidden.get_mut()[at] = false;
+            self.dropped.push(self.regions[at].extract(*hidden.key()));
         }
     }
-}
 
-fn find_run(runs: &[VolumePart], volume: VolumeId) -> Result<usize, usize> {
-    runs.binary_search_by_key(&volume, |run| run.volume)
-}
+    /// Follows the blocks that a stripe had and has, with a bit for each.
+    fn note_written(&mut self, addr: BlockAddr, had: u16, has: u16) {
+        let counts =
+            |bits: u16| Counts { stripes: (bits != 0).into(), blocks: bits.count_ones() as usize };
+        self.counts.replace(counts(had), counts(has));
+        self.namesakes.note(addr, had, has);
+    }
 
-fn within_stripe(addr: BlockAddr) -> usize {
-    (addr.0 % STRIPE_BLOCKS) as usize
+    fn is_hidden(&self, region: usize, volume: VolumeId) -> bool {
+        self.hidden.get(&volume).is_some_and(|it| it[region])
+    }
+
+    /// `from`, and the start of each later region.
+    fn starts(&self, from: Order) -> impl Iterator<Item = Order> + use<> {
+        (from.0..self.regions.len()).map(move |region| from.max((region, BlockAddr(0))))
+    }
+
+    /// The stripes from the one at `from` to the end of its region.
+    fn shown(&self, (region, from): Order) -> impl Iterator<Item = (BlockAddr, Stripe<'_>)> {
+        (self.regions.get(region).into_iter().flat_map(move |it| it.stripes(from)))
+            .filter(move |(first, _)| !self.is_hidden(region, first.volume()))
+    }
+
+    fn sums(&self, region: usize, volume: VolumeId) -> Sums {
+        let mut sums = Sums::default();
+        if self.is_hidden(region, volume) {
+            return sums;
+        }
+        let stripes = self.regions[region].stripes(BlockAddr::new(volume, 0));
+        for (first, stripe) in stripes.take_while(|(first, _)| first.volume() == volume) {
+            let blocks = addresses(first).zip(self.leaves.places(stripe));
+            for (addr, place) in blocks.filter(|(_, place)| !place.is_unwritten()) {
+                sums += Sums::of_change(addr, Place::default(), place);
+            }
+        }
+        sums
+    }
 }

@@ -1,17 +1,20 @@
 //! The tiers as the server's rules see them. These calls only touch memory.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
     Condition, DiskBlocks, DiskHealth, DiskRepair, Flaw, Given, Intact, OwnFailures, ReadBack,
-    RecordId, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Torn,
+    RecordId, RegionSet, RereadPlace, SUSPECT_AFTER, ScrubPlace, ShardState, Stored, Torn,
 };
 use onecopy_wire::inspect::Damage;
 use onecopy_wire::peer::Record;
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::space::Space;
 use onecopy_wire::{BlockAddr, Checksum, Content, ServerId, ShardId, Version, VolumeId};
 
 use super::Tiers;
+use super::view::first_kept;
 use crate::Store;
 use crate::format::{Place, Sum};
 use crate::index::Cursor;
@@ -90,7 +93,7 @@ impl DiskBlocks for Tiers {
 
     fn digests(&self, shard: ShardId) -> Vec<u64> {
         match &self.backing {
-            Some(backing) => backing.shadows.digests(&backing.disk, shard),
+            Some(backing) => backing.shadows.digests(backing.view(&self.flash), shard),
             None => self.flash.index().digests(shard),
         }
     }
@@ -122,6 +125,15 @@ impl DiskBlocks for Tiers {
         }
     }
 
+    fn regions_of(&self, shard: ShardId, volume: VolumeId) -> RegionSet {
+        self.stores().fold(RegionSet::NONE, |all, it| all | it.index().regions_of(shard, volume))
+    }
+
+    fn first_kept(&self, shard: ShardId, snapshots: &[Snapshot], block: u64) -> Option<BlockAddr> {
+        let has_version = |addr| self.version(shard, addr) != Version::ZERO;
+        self.stores().filter_map(|it| first_kept(it, (shard, block), snapshots, has_version)).min()
+    }
+
     fn checksum(&self, shard: ShardId, addr: BlockAddr) -> Option<Checksum> {
         let place = self.place(shard, addr);
         match place.location().filter(|_| place.flaw.is_none())?.sum {
@@ -136,6 +148,10 @@ impl DiskBlocks for Tiers {
 
     fn blocks_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)> {
         self.count_by_volume(shard)
+    }
+
+    fn volumes(&self) -> BTreeSet<VolumeId> {
+        self.stores().flat_map(Store::volumes).collect()
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {

@@ -50,15 +50,16 @@ impl Tiers {
 
     pub(super) fn tally(&self, shard: ShardId) -> Tally {
         match &self.backing {
-            Some(backing) => backing.shadows.tally(&backing.disk, shard),
+            Some(backing) => backing.shadows.tally(backing.view(&self.flash), shard),
             None => self.flash.index().tally(shard),
         }
     }
 
     pub(super) fn count_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)> {
-        let mut counts = BTreeMap::from_iter(self.lowest().index().blocks_by_volume(shard));
-        for (volume, more) in self.backing.iter().flat_map(|it| it.shadows.blocks_by_volume(shard))
-        {
+        let mut counts = BTreeMap::<_, i64>::new();
+        let hidden = self.backing.iter().flat_map(|it| it.shadows.blocks_by_volume(shard));
+        let stored = self.stores().flat_map(|it| it.index().blocks_by_volume(shard));
+        for (volume, more) in stored.chain(hidden.map(|(volume, blocks)| (volume, -blocks))) {
             *counts.entry(volume).or_default() += more;
         }
         counts.into_iter().map(|(volume, blocks)| (volume, blocks as u64)).collect()

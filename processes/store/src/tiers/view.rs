@@ -1,12 +1,10 @@
 //! Two stores seen as one, in which flash shadows the disk.
 
-use std::collections::BTreeSet;
-
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::iter;
 
 use onecopy_server_rules::disk::Stored;
-use onecopy_wire::block::REGIONS;
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::Store;
@@ -68,6 +66,20 @@ impl View<'_> {
     }
 }
 
+/// As [`onecopy_server_rules::disk::DiskBlocks::first_kept`], of the blocks that one tier has.
+pub fn first_kept(
+    tier: &Store,
+    (shard, block): (ShardId, u64),
+    snapshots: &[Snapshot],
+    has_version: impl Fn(BlockAddr) -> bool,
+) -> Option<BlockAddr> {
+    let (first, last) = (BlockAddr::new(snapshots.first()?.id, block), snapshots.last()?.id);
+    (tier.index().ids_with(shard, first).take_while(|&id| id <= last))
+        .filter(|id| snapshots.binary_search_by_key(id, |it| it.id).is_ok())
+        .map(|id| first.within(id))
+        .find(|&addr| has_version(addr))
+}
+
 /// Whether the disk's place can be read, and should have the very bytes of the one on flash.
 pub fn is_copy(below: Place, above: Place) -> bool {
     let bytes = |place: Place| (place.version, place.location().map(|it| it.sum));
@@ -88,8 +100,8 @@ fn merge<T, K: Ord>(
     })
 }
 
-/// What one block on flash changes in the disk's digest and counts.
-#[derive(Clone, Copy, Default)]
+/// The part of the disk's digest and counts that one block on flash hides.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Shadow {
     digest: u64,
     tally: Tally,
@@ -97,56 +109,91 @@ pub struct Shadow {
 
 impl Shadow {
     pub fn of(view: View<'_>, shard: ShardId, addr: BlockAddr) -> Self {
-        let above = view.flash.place(shard, addr);
-        if above.is_unwritten() {
+        if view.flash.place(shard, addr).is_unwritten() {
             return Self::default();
         }
         let below = view.disk.place(shard, addr);
-        let digest = addr.digest(above.version) ^ addr.digest(below.version);
-        Self { digest, tally: Tally::of(above) - Tally::of(below) }
+        Self { digest: addr.digest(below.version), tally: Tally::of(below) }
     }
 }
 
-/// The shadows of one volume in one shard: their part in each region's digest, and in the counts.
-type Sums = (Box<[u64; REGIONS]>, Tally);
+/// The shadows of one volume in one shard.
+#[derive(Default)]
+struct Sums {
+    /// In the order of the regions, and none that is zero.
+    digests: Vec<(usize, u64)>,
+    tally: Tally,
+}
 
-/// The sums of all shadows.
+/// The sums of all shadows. A block that only one tier has costs nothing here.
 #[derive(Default)]
 pub struct Shadows(BTreeMap<(ShardId, VolumeId), Sums>);
 
 impl Shadows {
     pub fn change(&mut self, shard: ShardId, addr: BlockAddr, before: Shadow, after: Shadow) {
-        let blank = || (Box::new([0; REGIONS]), Tally::default());
-        let (regions, tally) = self.0.entry((shard, addr.volume())).or_insert_with(blank);
-        regions[addr.region()] ^= before.digest ^ after.digest;
+        if before == after {
+            return;
+        }
+        let Sums { digests, tally } = self.0.entry((shard, addr.volume())).or_default();
+        let at = digests.binary_search_by_key(&addr.region(), |it| it.0).unwrap_or_else(|at| {
+            digests.insert(at, (addr.region(), 0));
+            at
+        });
+        digests[at].1 ^= before.digest ^ after.digest;
         *tally += after.tally - before.tally;
+        if digests[at].1 == 0 {
+            digests.remove(at);
+        }
+        if digests.is_empty() && *tally == Tally::default() {
+            self.0.remove(&(shard, addr.volume()));
+        }
     }
 
-    pub fn digests(&self, disk: &Store, shard: ShardId) -> Vec<u64> {
-        let mut digests = disk.index().digests(shard);
-        for (regions, _) in self.of(shard) {
-            digests.iter_mut().zip(regions.iter()).for_each(|(digest, part)| *digest ^= part);
+    pub fn digests(&self, view: View<'_>, shard: ShardId) -> Vec<u64> {
+        let mut digests = view.disk.index().digests(shard);
+        let hidden = self.of(shard).flat_map(|(_, it)| it.digests.iter().copied());
+        for (region, part) in
+            view.flash.index().digests(shard).into_iter().enumerate().chain(hidden)
+        {
+            digests[region] ^= part;
         }
         digests
     }
 
-    pub fn tally(&self, disk: &Store, shard: ShardId) -> Tally {
-        let mut tally = disk.index().tally(shard);
-        self.of(shard).for_each(|(_, part)| tally += *part);
-        tally
+    pub fn tally(&self, view: View<'_>, shard: ShardId) -> Tally {
+        let mut tally = view.disk.index().tally(shard);
+        tally += view.flash.index().tally(shard);
+        self.of(shard).fold(tally, |tally, (_, it)| tally - it.tally)
     }
 
-    /// What flash adds to the disk's counts.
+    /// What the two tiers' own counts have too much.
     pub fn blocks_by_volume(&self, shard: ShardId) -> impl Iterator<Item = (VolumeId, i64)> {
-        let sums = self.0.range((shard, VolumeId(0))..=(shard, VolumeId::MAX));
-        sums.map(|(&(_, volume), (_, tally))| (volume, tally.blocks))
+        self.of(shard).map(|(volume, it)| (volume, it.tally.blocks))
     }
 
     pub fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
         self.0.retain(|&(_, volume), _| !is_deleted(volume));
     }
 
-    fn of(&self, shard: ShardId) -> impl Iterator<Item = &Sums> {
-        self.0.range((shard, VolumeId(0))..=(shard, VolumeId::MAX)).map(|(_, sums)| sums)
+    fn of(&self, shard: ShardId) -> impl Iterator<Item = (VolumeId, &Sums)> {
+        let sums = self.0.range((shard, VolumeId(0))..=(shard, VolumeId::MAX));
+        sums.map(|(&(_, volume), sums)| (volume, sums))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_block_that_hides_one_of_the_disk_takes_memory() {
+        let (mut shadows, shard, none) = (Shadows::default(), ShardId(0), Shadow::default());
+        shadows.change(shard, Snapshot::marker(VolumeId(2), shard), none, none);
+        assert!(shadows.0.is_empty());
+        let (addr, hidden) = (BlockAddr::new(VolumeId(1), 0), Shadow { digest: 7, ..none });
+        shadows.change(shard, addr, none, hidden);
+        assert_eq!(shadows.0[&(shard, addr.volume())].digests, [(addr.region(), 7)]);
+        shadows.change(shard, addr, hidden, none);
+        assert!(shadows.0.is_empty());
     }
 }

@@ -1,10 +1,13 @@
 //! Storing, reading and listing blocks.
 
-use std::ops::RangeInclusive;
+use std::collections::BTreeSet;
+use std::ops::{BitOr, RangeInclusive};
 
+use onecopy_wire::block::REGIONS;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::peer::Record;
 use onecopy_wire::receipts::{Receipts, WriteId};
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::space::Space;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Term, Version, VolumeId};
 
@@ -99,6 +102,40 @@ pub struct Stored {
     pub version: Version,
     /// It has a version but no bytes.
     pub discarded: bool,
+}
+
+/// Some of a shard's regions. It is coarse, so that a store can afford one for each id in each shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RegionSet(u32);
+
+impl RegionSet {
+    /// The empty set.
+    pub const NONE: Self = Self(0);
+    /// Every region.
+    pub const ALL: Self = Self(u32::MAX);
+
+    /// The smallest set that has this region.
+    pub fn of(region: usize) -> Self {
+        Self(1 << (region / (REGIONS / u32::BITS as usize)))
+    }
+
+    /// Whether the region is in it.
+    pub fn has(self, region: usize) -> bool {
+        self.0 & Self::of(region).0 != 0
+    }
+
+    /// In rising order.
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..REGIONS).filter(move |&region| self.has(region))
+    }
+}
+
+impl BitOr for RegionSet {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
 }
 
 /// A version of a block that the disk has been given, with its bytes.
@@ -203,6 +240,13 @@ pub trait DiskBlocks {
         limit: usize,
     ) -> Vec<Stored>;
 
+    /// No other region has a published block under this id.
+    fn regions_of(&self, shard: ShardId, volume: VolumeId) -> RegionSet;
+
+    /// Where the first of `snapshots` that has a published version of the block has it. It does not
+    /// try each of them. Their ids rise, and the block is below [`Snapshot::MAX_BLOCKS`].
+    fn first_kept(&self, shard: ShardId, snapshots: &[Snapshot], block: u64) -> Option<BlockAddr>;
+
     /// What a read of that version is checked against, if it is confirmed and has no flaw.
     fn checksum(&self, shard: ShardId, addr: BlockAddr) -> Option<Checksum>;
 
@@ -211,6 +255,9 @@ pub trait DiskBlocks {
 
     /// Each volume's part of those.
     fn blocks_by_volume(&self, shard: ShardId) -> Vec<(VolumeId, u64)>;
+
+    /// The ids that it has anything of, and perhaps some that it had.
+    fn volumes(&self) -> BTreeSet<VolumeId>;
 
     /// Forgets the blocks of deleted volumes and reuses their space. They may be back after a
     /// restart, and are then dropped again.

@@ -1,12 +1,14 @@
 //! Storing, reading and listing blocks.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use onecopy_server_rules::disk::{
-    Buffer, Condition, DiskBlocks, Given, Intact, ReadBack, RecordId, ShardState, Stored,
+    Buffer, Condition, DiskBlocks, Given, Intact, ReadBack, RecordId, RegionSet, ShardState, Stored,
 };
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::peer::Record;
+use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::space::Space;
 use onecopy_wire::{BlockAddr, Checksum, Content, ShardId, Version, VolumeId};
 
@@ -153,6 +155,17 @@ impl DiskBlocks for SimDisk {
         all.into_iter().filter(|it| it.version > after).take(limit).collect()
     }
 
+    fn regions_of(&self, shard: ShardId, volume: VolumeId) -> RegionSet {
+        let blocks = self.visible.shard(shard).blocks().range(BlockAddr::new(volume, 0)..);
+        let own = blocks.take_while(|(addr, _)| addr.volume() == volume);
+        own.fold(RegionSet::NONE, |all, (addr, _)| all | RegionSet::of(addr.region()))
+    }
+
+    fn first_kept(&self, shard: ShardId, snapshots: &[Snapshot], block: u64) -> Option<BlockAddr> {
+        let mut places = snapshots.iter().map(|it| BlockAddr::new(it.id, block));
+        places.find(|&it| self.version(shard, it) != Version::ZERO)
+    }
+
     fn blocks(&self, shard: ShardId) -> u64 {
         self.visible.shard(shard).with_bytes().count() as u64
     }
@@ -166,6 +179,12 @@ impl DiskBlocks for SimDisk {
         let cell = self.visible.shard(shard).cell(addr);
         let stamp = cell.stamp.filter(|_| cell.condition == Condition::default())?;
         Some(Content::of(&stamp.block()).checksum)
+    }
+
+    fn volumes(&self) -> BTreeSet<VolumeId> {
+        let own =
+            self.visible.cells().into_iter().filter(|it| self.table.lane_of(it.0) == self.lane);
+        own.map(|(_, addr, _)| addr.volume()).collect()
     }
 
     fn drop_volumes(&mut self, is_deleted: &dyn Fn(VolumeId) -> bool) {
