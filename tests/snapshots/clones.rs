@@ -81,6 +81,38 @@ fn a_clone_and_its_parents_volume_share_no_write_and_it_takes_space_only_for_its
 }
 
 #[test]
+fn a_snapshot_lists_what_it_has_though_that_was_discarded_later_and_nothing_discarded_earlier() {
+    let (cluster, db, copy) = cloned(2);
+    for (name, volume) in [("db", &db), ("copy", &copy)] {
+        volume.discard_range(0..50).unwrap();
+        cluster.onecopy(&format!("snapshot create {name}@old")).ok();
+        for later in 1..4 {
+            volume.discard_range(50 * later..50 * later + 50).unwrap();
+            cluster.onecopy(&format!("snapshot create {name}@later{later}")).ok();
+        }
+        let old = db.client().volume(&format!("{name}@old")).unwrap().id();
+        let mut lister = Lister::new(cluster.file(), PATIENCE).unwrap();
+        assert!(lister.with_data(old, 0..512).unwrap().iter().eq(50..BLOCKS.end));
+        assert!(lister.with_data(old, 90..110).unwrap().iter().eq(90..110));
+    }
+}
+
+#[test]
+fn a_thin_clone_of_a_large_volume_is_listed_whole_a_few_regions_at_a_time() {
+    let cluster = TestCluster::start(2);
+    cluster.onecopy("volume create db --size 1TiB").ok();
+    let db = cluster.client(0).volume("db").unwrap();
+    let blocks = || (0..500).map(|it| it * 250_007);
+    blocks().for_each(|it| fill(&db, it..it + 1, 0, Placement::Uncached));
+    cluster.onecopy("snapshot create db@a").ok();
+    cluster.onecopy("volume clone db@a copy").ok();
+    fill(&db, 0..100, 1, Placement::Uncached);
+    let copy = db.client().volume("copy").unwrap();
+    let listed = Lister::new(cluster.file(), PATIENCE).unwrap().with_data(copy.id(), 0..u64::MAX);
+    assert!(listed.unwrap().iter().eq(blocks()));
+}
+
+#[test]
 fn the_manuals_commands_leave_a_flat_clone_and_no_snapshot() {
     let cluster = TestCluster::start(2);
     cluster.onecopy("volume create ledger --size 2MiB").ok();

@@ -246,6 +246,8 @@ impl Config {
                 // So void copies linger for over a second, as they do in a large RAM.
                 swept_slots: 1,
                 hot_loans: (seed % 3) as u32,
+                // So a cut leaves markers for later, as it does with thousands of shards.
+                markers_at_once: if seed % 4 == 3 { 1 } else { usize::MAX },
                 ..ServerSettings::default()
             },
             node: NodeSettings {

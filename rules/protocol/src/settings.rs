@@ -133,6 +133,8 @@ pub struct ServerSettings {
     pub swept_slots: usize,
     /// With so many loans of a block in a tick, all lanes come to lend it.
     pub hot_loans: u32,
+    /// About how many markers of a tool's snapshots a lane has uncommitted.
+    pub markers_at_once: usize,
 }
 
 impl Default for ServerSettings {
@@ -146,6 +148,7 @@ impl Default for ServerSettings {
             scrub_period: Duration::from_secs(7 * 24 * 3600),
             swept_slots: 32_768,
             hot_loans: 64,
+            markers_at_once: 4096,
         }
     }
 }

@@ -107,7 +107,8 @@ impl View<'_> {
         self.disk.version(self.shard, addr) != Version::ZERO
     }
 
-    fn inherited(self, addr: BlockAddr) -> Whereabouts {
+    /// Where the block would be, had its volume never written it.
+    pub fn inherited(self, addr: BlockAddr) -> Whereabouts {
         let clone = self.volumes.cloned(addr.volume());
         let Some(clone) = clone.filter(|_| addr.block() < Snapshot::MAX_BLOCKS) else {
             return Whereabouts::Zeros;
@@ -136,7 +137,7 @@ impl View<'_> {
         let place = match self.disk.version(self.shard, live) {
             Version::ZERO => return self.inherited(live),
             version if version < cut || !Guard::CloneReadsAtCut.holds() => Some(live),
-            _ => from_it.iter().map(|it| addr.within(it.id)).find(|&it| self.has(it)),
+            _ => self.disk.first_kept(self.shard, from_it, addr.block()),
         };
         match place {
             Some(place) if self.has_data(place) => Whereabouts::At(place),

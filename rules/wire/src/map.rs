@@ -10,7 +10,7 @@ use crate::attachment::Attachment;
 use crate::clones::Cloned;
 use crate::former::Former;
 use crate::rewrite::Rewrite;
-use crate::snapshot::Snapshot;
+use crate::snapshot::{Owners, Snapshot};
 use crate::version::{ClusterVersion, Since};
 use crate::{BlockAddr, Member, Serial, ServerId, ShardId, Term, Version, VolumeId};
 
@@ -275,6 +275,9 @@ pub struct Volumes {
     /// For each of them that was made from a snapshot.
     #[serde(default)]
     pub clones: Since<7, BTreeMap<VolumeId, Cloned>>,
+    /// No part of its value.
+    #[serde(skip)]
+    pub owners: Owners,
 }
 
 /// An older library would look for a clone's blocks in other shards, so it hears of no clone.

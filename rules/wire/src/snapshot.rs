@@ -3,6 +3,10 @@
 //! A snapshot has an id of the same kind as a volume's. Under it lie the blocks that were kept for
 //! it, each in the shard of its volume's block, and in every shard a marker whose version is the cut.
 
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::OnceLock;
+
 use serde::{Deserialize, Serialize};
 
 use crate::clones::Cloned;
@@ -67,6 +71,43 @@ impl Snapshot {
     }
 }
 
+/// Each snapshot's volume, as of the first search of a list. That may have been edited since, so this
+/// only tells where to look first.
+#[derive(Default)]
+pub struct Owners(OnceLock<Box<[(VolumeId, VolumeId)]>>);
+
+impl Owners {
+    fn of(&self, id: VolumeId, lists: &BTreeMap<VolumeId, Vec<Snapshot>>) -> Option<VolumeId> {
+        let pairs = self.0.get_or_init(|| {
+            let all =
+                lists.iter().flat_map(|(&volume, all)| all.iter().map(move |it| (it.id, volume)));
+            BTreeMap::from_iter(all).into_iter().collect()
+        });
+        Some(pairs[pairs.binary_search_by_key(&id, |it| it.0).ok()?].1)
+    }
+}
+
+/// A list is often copied to be edited.
+impl Clone for Owners {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl PartialEq for Owners {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Eq for Owners {}
+
+impl fmt::Debug for Owners {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("..")
+    }
+}
+
 impl Volumes {
     /// A volume's snapshots, oldest first.
     #[inline]
@@ -74,9 +115,12 @@ impl Volumes {
         self.snapshots.0.get(&volume).map_or(&[], Vec::as_slice)
     }
 
-    /// The snapshot with this id, and its volume. It looks through every volume that has any.
+    /// The snapshot with this id, and its volume. If there is none, it looks through every volume
+    /// that has any.
     pub fn snapshot(&self, id: VolumeId) -> Option<(&Volume, &Snapshot)> {
-        self.snapshots.0.iter().find_map(|(volume, all)| {
+        let lists = &self.snapshots.0;
+        let likely = self.owners.of(id, lists).and_then(|it| lists.get_key_value(&it));
+        likely.into_iter().chain(lists).find_map(|(volume, all)| {
             let at = all.binary_search_by_key(&id, |it| it.id).ok()?;
             Some((self.by_id.get(volume)?, &all[at]))
         })
@@ -142,7 +186,7 @@ pub enum CutState {
     Ready,
     /// This very step has begun the hold.
     Held,
-    /// This very step has ordered the markers.
+    /// This very step has cut. The markers come before any further write of their volumes.
     Ordered,
     /// Some of the markers, or of the writes before them, have yet to commit.
     Committing,
@@ -186,4 +230,43 @@ pub enum Folded {
 impl Folded {
     /// The end of a walk that has left no block.
     pub const WHOLE: Self = Self::Passed { last: None, has_left_some: false };
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn add(volumes: &mut Volumes, volume: u32, snapshot: u32) {
+        let (id, name) = (VolumeId(volume), String::new());
+        let (blocks, victim_cache, compression, ram_limit, shrinking, importing, attachment) =
+            Default::default();
+        let record = Volume {
+            id,
+            name,
+            blocks,
+            victim_cache,
+            compression,
+            ram_limit,
+            shrinking,
+            importing,
+            attachment,
+        };
+        volumes.by_id.insert(id, record);
+        let (name, state) = (String::new(), SnapshotState::Named);
+        let snapshot = Snapshot { id: VolumeId(snapshot), name, blocks, taken_at: 0, state };
+        volumes.snapshots.0.entry(id).or_default().push(snapshot);
+    }
+
+    #[test]
+    fn a_snapshot_is_found_by_its_id_also_after_the_list_has_been_edited() {
+        let owner = |volumes: &Volumes, id| volumes.snapshot(VolumeId(id)).map(|it| it.0.id.0);
+        let mut volumes = Volumes::default();
+        add(&mut volumes, 1, 4);
+        add(&mut volumes, 2, 3);
+        assert_eq!([3, 4, 5].map(|id| owner(&volumes, id)), [Some(2), Some(1), None]);
+        assert_eq!(volumes.owners.of(VolumeId(3), &BTreeMap::new()), Some(VolumeId(2)));
+        volumes.snapshots.0.remove(&VolumeId(2));
+        add(&mut volumes, 1, 5);
+        assert_eq!([3, 4, 5].map(|id| owner(&volumes, id)), [None, Some(1), Some(1)]);
+    }
 }

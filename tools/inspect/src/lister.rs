@@ -113,14 +113,10 @@ impl Lister {
         let origin = self.map.volumes.origin(volume).ok_or(ListError::Deleted)?.id;
         let mut with_data = self.list(origin, blocks.clone())?.with_data;
         if origin != volume {
-            // A block only ever moves from the volume to its newest snapshot, and on to older ones.
-            let all = self.map.volumes.snapshots_of(origin).iter().rev().map(|it| it.id);
-            for id in Vec::from_iter(all.take_while(|&id| id >= volume)) {
-                match self.list(id, blocks.clone()) {
-                    Err(ListError::Deleted) => {}
-                    listing => with_data |= listing?.with_data,
-                }
-            }
+            // Any other block of the snapshot has been discarded since its cut.
+            let cuts = self.cuts(volume)?;
+            let cut = |shard: ShardId| cuts[shard.0 as usize].unwrap_or(Version::ZERO);
+            with_data |= self.changed_in((origin, blocks), cut)?;
             self.size_of(volume).ok_or(ListError::Deleted)?;
         }
         Ok(with_data)

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use onecopy_node_rules::Outcome;
 use onecopy_pool::Page;
+use onecopy_server_rules::disk::DiskBlocks;
 use onecopy_wire::clones::Parent;
 use onecopy_wire::session::Failure;
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
@@ -100,7 +101,9 @@ impl Sim {
         let volume = self.map().volumes.origin(id).map(|it| it.id);
         let cells = self.servers[at].disk.last_staged(shard);
         let picture = self.operators.pictures.by_snapshot.entry(id).or_default();
-        let cut = cells[&Snapshot::marker(id, shard)].version;
+        // A marker that is still owed will follow the same writes of its volume as the next record.
+        let next = self.servers[at].disk.state(shard).position.next();
+        let cut = cells.get(&Snapshot::marker(id, shard)).map_or(next, |it| it.version);
         // Of two primaries that both answer, only the later term's marker can commit.
         if picture.cuts.get(&shard).is_some_and(|&other| other > cut) {
             return;

@@ -37,6 +37,7 @@ mod late_recall;
 mod late_writes;
 #[cfg(debug_assertions)]
 mod majority;
+mod many_markers;
 mod many_servers;
 #[cfg(debug_assertions)]
 mod merges;

@@ -6,9 +6,10 @@ use onecopy_sim::Host::Coordinators;
 use onecopy_sim::Promise::{OneMoment, Progress};
 use onecopy_sim::{Config, Done, Host, Op, Sim, Verdict, ensure, ms};
 use onecopy_wire::clones::Cloned;
+use onecopy_wire::inspect::{Answer, PAGE, Query};
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::snapshot::Snapshot;
-use onecopy_wire::{BlockAddr, Version, VolumeId};
+use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::guards::needs;
 use crate::script::*;
@@ -49,6 +50,29 @@ fn a_clone_has_none_of_its_parents_volumes_later_writes() {
         is_inherited(&mut sim, 1, addr)?;
         sim.finish()
     });
+}
+
+#[test]
+fn no_page_of_a_clones_blocks_shows_what_its_parents_volume_has_written_since() -> Verdict {
+    let (mut sim, _, addr) = start(config())?;
+    let pages = |sim: &mut Sim| {
+        let (mut pages, mut after) = (Vec::new(), None);
+        while pages.is_empty() || after.is_some() {
+            let (volume, blocks) = (addr.volume(), 0..1 << 20);
+            let answer = sim.ask(0, &Query::Stored { shard: ShardId(0), volume, blocks, after });
+            let Some(Answer::Blocks { rows, last, .. }) = answer else { panic!("{answer:?}") };
+            pages.push((rows, last));
+            after = last;
+        }
+        pages
+    };
+    sim.run_for(ms(500))?;
+    let before = pages(&mut sim);
+    assert!(before.len() > 1);
+    assert!(before.iter().flat_map(|it| &it.0).eq(&[(addr, Version::INHERITED)]));
+    (0..=PAGE as u64).try_for_each(|it| sim.write(0, block(it), Placement::Uncached).map(drop))?;
+    assert_eq!(pages(&mut sim), before);
+    sim.finish()
 }
 
 #[test]

@@ -6,12 +6,13 @@ use std::ops::Range;
 
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::block::{REGIONS, STRIPE_BLOCKS};
+use onecopy_wire::clones::Cloned;
 use onecopy_wire::inspect::{Answer, Duty, PAGE};
 use onecopy_wire::map::Volumes;
 use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
-use crate::disk::{Disk, Stored};
+use crate::disk::{Disk, RegionSet, Stored};
 use crate::inheritance::View;
 use crate::{Server, ServerIo};
 
@@ -19,6 +20,8 @@ use crate::{Server, ServerIo};
 const STEP: usize = 32;
 /// How many blocks are looked at for a page of changes.
 const MOST_PASSED: usize = 4 * PAGE;
+/// About how many of its ancestors' blocks are looked at for a page of a clone's.
+const MOST_OF_ANCESTORS: u64 = 16 * PAGE as u64;
 /// No volume has this id. A cursor has it among the blocks that only the lack of a record puts on a list.
 const UNSTORED: VolumeId = VolumeId(0);
 
@@ -88,18 +91,70 @@ fn page_of(
     blocks: Range<u64>,
     after: Option<BlockAddr>,
 ) -> Answer {
-    let own_after = after.filter(|it| it.volume() == volume);
-    let others = own_after.is_none().then(|| walk_inherited(view, volume, blocks.clone(), after));
-    let others = Vec::from_iter(others.into_iter().flatten().take(PAGE));
-    let own = walk(view.disk, view.shard, volume, blocks, own_after);
-    let own = Vec::from_iter(own.take(PAGE - others.len()));
-    let last = others.iter().copied().chain(own.iter().map(|it| it.addr)).nth(PAGE - 1);
-    let mut inherited = BTreeSet::from_iter(others.iter().map(|it| it.within(volume)));
-    inherited.retain(|&addr| view.version(addr) == Version::INHERITED);
+    let (mut inherited, own_after) = (BTreeSet::new(), after.filter(|it| it.volume() == volume));
+    let among_others =
+        own_after.is_none().then(|| add_inherited(view, volume, &blocks, after, &mut inherited));
+    let among_others = among_others.flatten();
+    let room = if among_others.is_some() { 0 } else { PAGE - inherited.len() };
+    let own = Vec::from_iter(walk(view.disk, view.shard, volume, blocks, own_after).take(room));
+    let last = among_others.or_else(|| Some(own.get(room - 1)?.addr));
     let inherited = inherited.into_iter().map(|addr| (addr, Version::INHERITED));
     let rows = own.iter().filter(|it| !it.discarded).map(|it| (it.addr, it.version));
     let digest = own.iter().fold(0, |digest, it| digest ^ it.addr.digest(it.version));
     Answer::Blocks { rows: inherited.chain(rows).collect(), last, digest }
+}
+
+/// Adds a page of the blocks that the volume inherits, and says where that ends if more may follow.
+///
+/// The asker may have no right to the ancestors, which are written on. So the end does not depend on
+/// what else they have: it is a block that is inherited, or the end of a number of regions that the
+/// range and the parent's size alone decide.
+fn add_inherited(
+    view: View<'_>,
+    volume: VolumeId,
+    blocks: &Range<u64>,
+    after: Option<BlockAddr>,
+    inherited: &mut BTreeSet<BlockAddr>,
+) -> Option<BlockAddr> {
+    view.volumes.cloned(volume)?;
+    let (base, mut counted) = (Cloned::base(volume), 0);
+    let mut fills_page = |addr: BlockAddr| {
+        let is_inherited = view.version(addr.within(volume)) == Version::INHERITED;
+        inherited.extend(is_inherited.then_some(addr.within(volume)));
+        counted += usize::from(is_inherited || [base, UNSTORED].contains(&addr.volume()));
+        counted == PAGE
+    };
+    let (mut unproved, ids) = sources(view, volume, blocks, after);
+    if let Some(last) = unproved.find(|&it| fills_page(it)) {
+        return Some(last);
+    }
+    let blocks = blocks.start
+        ..blocks.end.min(parent_size(view.volumes, volume).unwrap_or(Snapshot::MAX_BLOCKS));
+    let in_a_region = blocks.end.saturating_sub(blocks.start) / (view.shard_count * REGIONS) as u64;
+    let mut regions_left = (MOST_OF_ANCESTORS / in_a_region.max(1)).max(1);
+    for id in ids.filter(|&id| view.disk.regions_of(view.shard, id) != RegionSet::NONE) {
+        let after = after.filter(|it| it.volume() == id);
+        for region in
+            after.map_or(0, |it| it.region() + usize::from(it.block() >= blocks.end))..REGIONS
+        {
+            let stored = walk_region(view.disk, (view.shard, region), id, blocks.clone(), after);
+            if let Some(last) = stored.map(|it| it.addr).find(|&it| fills_page(it)) {
+                return Some(last);
+            }
+            regions_left -= u64::from(id != base);
+            if regions_left == 0 {
+                return Some(end_of_region(id, region));
+            }
+        }
+    }
+    None
+}
+
+/// An address in the region that is past every block which can be inherited.
+fn end_of_region(id: VolumeId, region: usize) -> BlockAddr {
+    let stripes = (Snapshot::MAX_BLOCKS..BlockAddr::MAX_BLOCKS).step_by(STRIPE_BLOCKS as usize);
+    let end = stripes.map(|first| BlockAddr::new(id, first)).find(|it| it.region() == region);
+    end.expect("one in 256 is")
 }
 
 /// Addresses under other ids, with the number of every block that the volume may inherit. It starts
@@ -110,6 +165,19 @@ pub(crate) fn walk_inherited(
     blocks: Range<u64>,
     after: Option<BlockAddr>,
 ) -> impl Iterator<Item = BlockAddr> {
+    let (unproved, ids) = sources(view, volume, &blocks, after);
+    let after_in = move |id| after.filter(|it| it.volume() == id);
+    let walk_of = move |id| walk(view.disk, view.shard, id, blocks.clone(), after_in(id));
+    unproved.chain(ids.flat_map(walk_of).map(|it| it.addr))
+}
+
+/// What is left of that walk: the blocks that no record shows to be empty, and then the ids.
+fn sources<'a>(
+    view: View<'a>,
+    volume: VolumeId,
+    blocks: &Range<u64>,
+    after: Option<BlockAddr>,
+) -> (impl Iterator<Item = BlockAddr> + use<'a>, impl Iterator<Item = VolumeId> + use<>) {
     let after_in = move |id| after.filter(|it| it.volume() == id);
     let ids = view.forebears(volume);
     let passed = ids.iter().position(|&id| after_in(id).is_some());
@@ -118,16 +186,18 @@ pub(crate) fn walk_inherited(
         blocks_in_shard(view, volume, start..blocks.end.min(inherited_size(view.volumes, volume)))
     });
     let unproved = unproved.into_iter().flatten().map(|block| BlockAddr::new(UNSTORED, block));
-    let walk_of = move |id| walk(view.disk, view.shard, id, blocks.clone(), after_in(id));
-    unproved.chain(ids.into_iter().skip(passed.unwrap_or(0)).flat_map(walk_of).map(|it| it.addr))
+    (unproved, ids.into_iter().skip(passed.unwrap_or(0)))
+}
+
+fn parent_size(volumes: &Volumes, clone: VolumeId) -> Option<u64> {
+    volumes.blocks_of(volumes.ancestors(clone).next()?.snapshot)
 }
 
 /// The size of a clone's parent, or without one the most that it or its snapshots can read.
 fn inherited_size(volumes: &Volumes, clone: VolumeId) -> u64 {
-    let of_parent = volumes.ancestors(clone).next().and_then(|it| volumes.blocks_of(it.snapshot));
     let own =
         volumes.snapshots_of(clone).iter().map(|it| it.blocks).chain(volumes.blocks_of(clone));
-    of_parent.or_else(|| own.max()).unwrap_or(0).min(Snapshot::MAX_BLOCKS)
+    parent_size(volumes, clone).or_else(|| own.max()).unwrap_or(0).min(Snapshot::MAX_BLOCKS)
 }
 
 /// Those of `blocks` that lie in the shard, written or not.
@@ -151,17 +221,27 @@ pub(crate) fn walk(
     blocks: Range<u64>,
     after: Option<BlockAddr>,
 ) -> impl Iterator<Item = Stored> {
+    let first = after.map_or(0, BlockAddr::region);
+    let regions = disk.regions_of(shard, volume).iter().filter(move |&it| it >= first);
+    regions.flat_map(move |it| walk_region(disk, (shard, it), volume, blocks.clone(), after))
+}
+
+/// One region of that walk.
+fn walk_region(
+    disk: &dyn Disk,
+    (shard, region): (ShardId, usize),
+    volume: VolumeId,
+    blocks: Range<u64>,
+    after: Option<BlockAddr>,
+) -> impl Iterator<Item = Stored> {
     let (start, end) = (blocks.start, blocks.end.min(BlockAddr::MAX_BLOCKS));
-    let regions = after.map_or(0, BlockAddr::region)..if start < end { REGIONS } else { 0 };
     let next = |addr: BlockAddr| BlockAddr(addr.0.wrapping_add(1));
-    regions.flat_map(move |region| {
-        let resumed = after.filter(|it| it.region() == region);
-        let mut from = Some(resumed.map_or(BlockAddr::new(volume, start), next));
-        let steps = iter::from_fn(move || {
-            let step = disk.list(shard, region, from?, STEP);
-            from = step.last().map(|last| next(last.addr));
-            Some(step)
-        });
-        steps.flatten().take_while(move |it| it.addr.volume() == volume && it.addr.block() < end)
-    })
+    let resumed = after.filter(|it| it.region() == region);
+    let mut from = (start < end).then(|| resumed.map_or(BlockAddr::new(volume, start), next));
+    let steps = iter::from_fn(move || {
+        let step = disk.list(shard, region, from?, STEP);
+        from = step.get(STEP - 1).map(|last| next(last.addr));
+        Some(step)
+    });
+    steps.flatten().take_while(move |it| it.addr.volume() == volume && it.addr.block() < end)
 }

@@ -9,6 +9,7 @@ use onecopy_wire::version::Since;
 use onecopy_wire::{Version, VolumeId};
 
 use super::queries::not_ready;
+use crate::primary::Group;
 use crate::{Server, ServerIo};
 
 impl Server {
@@ -19,9 +20,10 @@ impl Server {
             Query::Cut(ref snapshots, step) => self.handle(io, |shards, cx| {
                 // A hold and a marker need ticks.
                 shards.by_id.wake_all();
-                let rows = shards
-                    .primaries()
-                    .filter_map(|it| Some((it.shard, it.log.term(), it.cut(cx, snapshots, step)?)));
+                let mut group = Group::of(cx, snapshots);
+                let rows = shards.primaries().filter_map(|it| {
+                    Some((it.shard, it.log.term(), it.cut(cx, &mut group, step)?))
+                });
                 Answer::Cuts(rows.collect())
             }),
             Query::Fold(fold) => self.handle(io, |shards, cx| {

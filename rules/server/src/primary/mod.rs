@@ -28,6 +28,7 @@ pub(crate) use self::directory::{Hedges, Holdings};
 use self::hand_over::HandOver;
 use self::log::Log;
 use self::repair::check::Check;
+pub(crate) use self::snapshots::Group;
 use self::snapshots::Snapshots;
 use self::writes::Writes;
 use crate::cache::WarmList;

@@ -71,9 +71,18 @@ impl Lister {
         volume: VolumeId,
         cut: impl Fn(ShardId) -> Version,
     ) -> Result<RoaringTreemap, ListError> {
+        self.changed_in((volume, 0..BlockAddr::MAX_BLOCKS), cut)
+    }
+
+    /// The same, of a range.
+    pub(super) fn changed_in(
+        &mut self,
+        range: (VolumeId, Range<u64>),
+        cut: impl Fn(ShardId) -> Version,
+    ) -> Result<RoaringTreemap, ListError> {
         let mut changed = RoaringTreemap::new();
         let note = |_, addr: BlockAddr, _| _ = changed.insert(addr.block());
-        self.walk_changes((volume, 0..BlockAddr::MAX_BLOCKS), cut, note)?;
+        self.walk_changes(range, cut, note)?;
         Ok(changed)
     }
 

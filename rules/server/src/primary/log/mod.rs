@@ -177,9 +177,14 @@ impl Log {
         !self.pending.of(addr).is_empty()
     }
 
+    /// The blocks that have one.
+    pub fn being_written(&self) -> impl Iterator<Item = BlockAddr> {
+        self.pending.iter().map(|write| write.addr)
+    }
+
     /// Whether any of the chosen blocks has one.
     pub fn is_writing_any(&self, chosen: impl Fn(BlockAddr) -> bool) -> bool {
-        self.pending.iter().any(|write| chosen(write.addr))
+        self.being_written().any(chosen)
     }
 
     pub fn uncommitted(&self, version: Version) -> Option<&Pending> {

@@ -23,7 +23,8 @@ use onecopy_wire::snapshot::Snapshot;
 use onecopy_wire::{BlockAddr, Content, NodeId, Version, VolumeId};
 use rustc_hash::FxHashMap;
 
-use self::cuts::Hold;
+pub(crate) use self::cuts::Group;
+use self::cuts::{Hold, Member};
 use self::folds::Walk;
 use crate::admission::{Cover, OwnPlaces};
 use crate::disk::Intact;
@@ -40,6 +41,8 @@ const PRIMARY: NodeId = NodeId(0);
 #[derive(Default)]
 pub(super) struct Snapshots {
     holds: Vec<Hold>,
+    /// The snapshots that have been cut here, and whose markers have yet to be ordered.
+    owed: Vec<Member>,
     /// The latest keep of each of the volumes' blocks, until it has committed.
     keeps: FxHashMap<BlockAddr, Version>,
     /// Of the primary's own writes that have a block, until they commit.
@@ -175,8 +178,12 @@ impl Primary {
 
     /// Where the first of `snapshots` that has kept the block has it.
     fn first_kept(&self, cx: &Cx<'_>, snapshots: &[Snapshot], block: u64) -> Option<BlockAddr> {
-        let mut places = snapshots.iter().map(|it| BlockAddr::new(it.id, block));
-        places.find(|&it| self.log.last_version(cx, it) != Version::ZERO)
+        let published = cx.disk.first_kept(self.shard, snapshots, block);
+        let is_keep = |addr: &BlockAddr| {
+            addr.block() == block
+                && snapshots.binary_search_by_key(&addr.volume(), |it| it.id).is_ok()
+        };
+        self.log.being_written().filter(is_keep).chain(published).min()
     }
 
     /// Asks for room, and copies the bytes, which may lie in the log. They count against `volume`.
