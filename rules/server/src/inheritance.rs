@@ -103,6 +103,15 @@ impl View<'_> {
         ids
     }
 
+    /// Whether a block that the clone inherits first came into its line under this forebear's id.
+    /// No later write of any forebear changes that. Any block of a base counts.
+    pub fn comes_from(self, clone: VolumeId, addr: BlockAddr) -> bool {
+        self.volumes.ancestors(clone).find(|it| it.volume == addr.volume()).is_none_or(|it| {
+            self.inherited(addr) == Whereabouts::Zeros
+                && self.in_snapshot(it, addr) != Whereabouts::Zeros
+        })
+    }
+
     fn has(self, addr: BlockAddr) -> bool {
         self.disk.version(self.shard, addr) != Version::ZERO
     }

@@ -83,8 +83,9 @@ fn a_scattered_block_takes_under_64_bytes_however_many_ids_and_neighbours_there_
     for of_each_id in [1, 3, 255, 256, 30_000] {
         for of_each_stripe in 1..=STRIPE_BLOCKS {
             let block = |at: u64| at / of_each_stripe * STRIPE_BLOCKS + at % of_each_stripe;
-            let addr =
-                |at: u64| BlockAddr::new(VolumeId(1 + (at / of_each_id) as u32), block(at % of_each_id));
+            let addr = |at: u64| {
+                BlockAddr::new(VolumeId(1 + (at / of_each_id) as u32), block(at % of_each_id))
+            };
             let cost = cost_of(WRITTEN, (0..30_000).map(addr));
             assert!(cost < 64.0, "{cost} with {of_each_id} an id and {of_each_stripe} a stripe");
         }

@@ -52,26 +52,35 @@ fn a_clone_has_none_of_its_parents_volumes_later_writes() {
     });
 }
 
-#[test]
-fn no_page_of_a_clones_blocks_shows_what_its_parents_volume_has_written_since() -> Verdict {
-    let (mut sim, _, addr) = start(config())?;
-    let pages = |sim: &mut Sim| {
-        let (mut pages, mut after) = (Vec::new(), None);
-        while pages.is_empty() || after.is_some() {
-            let (volume, blocks) = (addr.volume(), 0..1 << 20);
-            let answer = sim.ask(0, &Query::Stored { shard: ShardId(0), volume, blocks, after });
-            let Some(Answer::Blocks { rows, last, .. }) = answer else { panic!("{answer:?}") };
-            pages.push((rows, last));
-            after = last;
-        }
-        pages
-    };
+/// Each page of a clone's blocks, with its cursor.
+fn pages(sim: &mut Sim, volume: VolumeId) -> Verdict<Vec<(Vec<u64>, Option<BlockAddr>)>> {
     sim.run_for(ms(500))?;
-    let before = pages(&mut sim);
-    assert!(before.len() > 1);
-    assert!(before.iter().flat_map(|it| &it.0).eq(&[(addr, Version::INHERITED)]));
+    let (mut pages, mut after) = (Vec::new(), None);
+    while pages.is_empty() || after.is_some() {
+        let query = Query::Stored { shard: ShardId(0), volume, blocks: 0..1 << 20, after };
+        let answer = sim.ask(0, &query);
+        let Some(Answer::Blocks { rows, last, .. }) = answer else { panic!("{answer:?}") };
+        pages.push((rows.iter().map(|it| it.0.block()).collect(), last));
+        after = last;
+    }
+    Ok(pages)
+}
+
+#[test]
+fn no_page_of_a_clones_blocks_shows_what_its_ancestors_have_written_since() -> Verdict {
+    let (mut sim, _, addr) = start(config())?;
+    let middle = addr.volume();
+    sim.write(0, block(100).within(middle), Placement::Uncached)?;
+    let snapshot = sim.take_snapshots(&[middle])?[0];
+    let last = sim.clone_snapshot(snapshot)?.expect("nothing stands in its way");
+    let before = [pages(&mut sim, middle)?, pages(&mut sim, last)?];
+    for pages in &before {
+        assert!(pages.len() > 1 && pages.iter().flat_map(|it| &it.0).eq(&[0, 100]), "{pages:?}");
+    }
     (0..=PAGE as u64).try_for_each(|it| sim.write(0, block(it), Placement::Uncached).map(drop))?;
-    assert_eq!(pages(&mut sim), before);
+    assert_eq!(pages(&mut sim, middle)?, before[0]);
+    sim.write(0, addr, Placement::Uncached)?;
+    assert_eq!(pages(&mut sim, last)?, before[1]);
     sim.finish()
 }
 

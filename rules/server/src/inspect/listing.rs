@@ -107,7 +107,7 @@ fn page_of(
 /// Adds a page of the blocks that the volume inherits, and says where that ends if more may follow.
 ///
 /// The asker may have no right to the ancestors, which are written on. So the end does not depend on
-/// what else they have: it is a block that is inherited, or the end of a number of regions that the
+/// what else they have: it is a block that is inherited from there, or the end of a number of regions that the
 /// range and the parent's size alone decide.
 fn add_inherited(
     view: View<'_>,
@@ -119,7 +119,8 @@ fn add_inherited(
     view.volumes.cloned(volume)?;
     let (base, mut counted) = (Cloned::base(volume), 0);
     let mut fills_page = |addr: BlockAddr| {
-        let is_inherited = view.version(addr.within(volume)) == Version::INHERITED;
+        let is_inherited = view.version(addr.within(volume)) == Version::INHERITED
+            && view.comes_from(volume, addr);
         inherited.extend(is_inherited.then_some(addr.within(volume)));
         counted += usize::from(is_inherited || [base, UNSTORED].contains(&addr.volume()));
         counted == PAGE
@@ -132,6 +133,8 @@ fn add_inherited(
         ..blocks.end.min(parent_size(view.volumes, volume).unwrap_or(Snapshot::MAX_BLOCKS));
     let in_a_region = blocks.end.saturating_sub(blocks.start) / (view.shard_count * REGIONS) as u64;
     let mut regions_left = (MOST_OF_ANCESTORS / in_a_region.max(1)).max(1);
+    // Where every block counts as inherited, those that were just passed are all.
+    let ids = ids.filter(|&id| id == base || !view.lacks_records(volume));
     for id in ids.filter(|&id| view.disk.regions_of(view.shard, id) != RegionSet::NONE) {
         let after = after.filter(|it| it.volume() == id);
         for region in
