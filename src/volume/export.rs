@@ -16,7 +16,7 @@ use onecopy_client::{Error, Failure, Volume};
 use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{ListError, Lister, Listing, Snapshots, Temporary, name_some};
 use onecopy_map_rules::check_open;
-use onecopy_wire::map;
+use onecopy_wire::map::{self, ClusterMap};
 use onecopy_wire::snapshot::SnapshotState;
 use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, VolumeId, ZERO_BLOCK};
 use roaring::RoaringTreemap;
@@ -276,11 +276,15 @@ impl<'a> Export<'a> {
     ) -> Result<()> {
         let progress = progress(Some(wanted.rank(record.blocks - 1)))?;
         for batch in chunks(wanted.iter().take_while(|&it| it < record.blocks), BATCH) {
-            for (block, page) in scan_past_damage(&self.volume, &batch)? {
+            let pages = scan_past_damage(&self.volume, &batch)?;
+            // Only a snapshot's read tells a loss from an absence.
+            let needs_map = !self.volume.is_snapshot() && pages.iter().any(|it| it.1.is_err());
+            let map = needs_map.then(|| self.control(file).map()).transpose()?;
+            for (block, page) in pages {
                 let page = match page {
                     Ok(page) => page,
                     Err(cause) => {
-                        self.note_unread(file, block, cause)?;
+                        self.note_unread(map.as_ref(), block, cause)?;
                         image.put_lost(block).context(CANNOT_WRITE)?;
                         continue;
                     }
@@ -303,11 +307,9 @@ impl<'a> Export<'a> {
         Ok(())
     }
 
-    fn note_unread(&mut self, file: &ClusterFile, block: u64, cause: Failure) -> Result<()> {
-        // Only a snapshot's read tells a loss from an absence.
+    fn note_unread(&mut self, map: Option<&ClusterMap>, block: u64, cause: Failure) -> Result<()> {
         if cause == Failure::HolderAway
-            || !self.volume.is_snapshot()
-                && may_have_other_holder(&self.control(file), self.volume.id(), block)?
+            || map.is_some_and(|it| may_have_other_holder(it, self.volume.id(), block))
         {
             let away = Error::Failed { block, cause: Failure::HolderAway };
             ensure!(self.options.salvage, "{away}; or save the rest with --salvage");
@@ -338,13 +340,12 @@ impl<'a> Export<'a> {
 }
 
 /// Whether a server outside the shard's in-sync set may have the block, and was not declared lost.
-fn may_have_other_holder(control: &Control, volume: VolumeId, block: u64) -> Result<bool> {
-    let map = control.map()?;
+fn may_have_other_holder(map: &ClusterMap, volume: VolumeId, block: u64) -> bool {
     let shard = map.volumes.shard_of(BlockAddr::new(volume, block), map.shards.len());
     let entry = &map.shards[shard.0 as usize];
     let absent = entry.former.iter().filter(|&id| map.servers.standing(id).is_given_up());
     let mut others = entry.home.into_iter().chain(absent).filter(|&id| !entry.has_in_sync(id));
-    Ok(others.any(|id| !map.servers.is_declared_lost(id)))
+    others.any(|id| !map.servers.is_declared_lost(id))
 }
 
 impl Image {
