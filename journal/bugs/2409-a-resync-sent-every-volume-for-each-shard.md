@@ -30,7 +30,23 @@ A server that is cut from the coordinators stores its partner's list without bas
 | 4,096 shards in one lane, 4,000 volumes (twice) | **Not settled after 60 s.** Memory rose to 95 and to 176 MiB |
 | The same with no volumes, before this fix | Not settled after 60 s either. After the fix, the script ran out of time |
 
-**What is left.** So 3303's case still fails there, by a cause that needs no volumes. `perf` shows the lone primary's lane busy with each shard's leases and ticks, and `status` calls the other server unheard. That was not followed further.
+So 3303's case still failed there, by a cause that needs no volumes. `perf` showed the lone primary's lane busy with each shard's leases and ticks.
+
+**Later,** with cheaper ticks, it settled in 3.3 s. With no volumes it once took 12 s and a third more changes of members than it needs. All its resyncs began at once, which [3302](3302-resyncs-began-all-at-once.md) has ended.
+After that each case ran once, on three cores beside other work.
+
+| case | settled after |
+|---|--:|
+| 4,096 shards in one lane, 4,000 volumes | 6.0 s, with no needless change. Memory rose from 65 to 76 MiB |
+| 1,024 shards, 4,000 volumes | 1.1 s. Memory rose from 41 to 46 MiB |
+| 4,096 shards, 24 replicas | 2 s |
+| 4,096 shards, 10 replicas | 1 s |
+| 256 shards, 360 replicas | 1 s |
+
+`processes/cluster/tests/message_sizes.rs` encodes the messages that grow with shards, volumes, snapshots, replicas or writers at the documented limits. All fit.
+
+**What is left,** by arithmetic. A heartbeat lists every unsettled shard of its link, and the test allows 4,096, as `init` and `drain` do for two servers. The replacement of absent servers heeds no such limit, and a frame holds 7,000 to 15,000.
+It would take a cluster of the largest size that has shrunk to two servers of one lane each. A lane also still ticks every shard while one of its partners is away.
 
 **What lost.** The list first went ahead in a message of its own (ed6b61e7). One message is simpler, and the extra one drew from the simulator's dice at each start, so every scenario got other timings.
 Seven of the 500 that ran then failed. They pass again, unchanged, but they pass by their timings:

@@ -15,4 +15,6 @@ Copies of the receipts share their writers until one changes, and the store sees
 
 **Tests.** `limits/past_writers_make_a_compaction_fail_a_server_over.py`, the store's `a_compaction_repeats_the_states_of_many_shards_over_many_commits`, and `a_copy_shares_the_writers_until_either_changes_them`.
 
+**Measured,** once with the script on the debug build. No member changed under 461,000 writes, the longest took 0.1 s, and a server had 257 MiB of 381.
+
 **Cost.** A write checks one reference count. The bytes on disk and in messages are the same.
