@@ -1,14 +1,14 @@
-# 4046: for a clone's undecided write, `recover` hides what the block inherited
+# 4046: for a clone's undecided write, `recover` hid what the block inherited
 
-**Found by** an independent test at the start of 0.7.0. It is open, and no fix has been tried.
+**Found by** an independent test at the start of 0.7.0.
 
-**Promise.** G15; operations.md, What a shard goes on with: "`recover` offers both that write and what the block held before, and `--zeros` is for a block that was empty."
+**How it showed.** A clone's first writes of some blocks were under way when the mirror was killed, and the survivor was lost later. `recover clone --save` offered only the undecided write, as it does for a block that was empty. So an operator was led to `--zeros`, over blocks that held data.
 
-**How it shows.** A clone's first writes of some blocks are under way when the mirror is killed, and the survivor is lost later. `recover clone --save` offers only the undecided write, as it does for a block that was empty. An operator who wants the state from before is led to `--zeros`, over blocks that held data.
-On a plain volume all earlier bytes are offered (27 of 27). On the clone none is (0 of 28, 5 and 28). The parent is doubtful by then, so `read` refuses it too.
+**Cause.** It asked only for versions under the block's own address. What a clone's block held before its first write lies under its base or its parent.
 
-**How often.** 3 of 3 runs.
+**Fix.** If no disk has an earlier version of a clone's undecided block, it asks each for version 1. A server with a whole copy of the shard then reads the block that the clone inherits, as a reader would find it.
+The server finds the place, since that goes by cuts and discards, which a tool is not shown.
 
-**Cause.** `Keepers::fetch` (tools/inspect/src/kept.rs:102) asks only for versions under the block's own address. What a clone's block held before its first write lies in its base or its parent.
+**Test.** `recovery/recover_hides_what_a_clones_block_inherited.py`. **Cost:** one more question to each holder for such a block.
 
-**Test.** tests/cases/recovery/recover_hides_what_a_clones_block_inherited.py, which is expected to fail.
+**What is left,** by reading. A write frees a flattened clone's copy of its block, and then there may be nothing to offer.

@@ -26,6 +26,9 @@ const RETRY_GAP: Duration = Duration::from_millis(50);
 /// The first in which a server lists its replaced versions, and sets copies aside.
 pub const SETS_ASIDE: ClusterVersion = ClusterVersion(7);
 
+/// The first in which it reads what a clone's block inherits.
+const SHOWS_INHERITED: ClusterVersion = ClusterVersion(8);
+
 /// How a copy stands to the version that is lost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
@@ -122,8 +125,36 @@ impl Keepers {
         }
         if kept.version == versions::undecided(&entry) {
             kept.note_undecided();
+            let has_no_earlier = kept.copies.iter().all(|it| it.kind != KeptKind::Older);
+            if has_no_earlier && self.map.volumes.cloned(addr.volume()).is_some() {
+                self.add_inherited(&mut kept, &entry, addr);
+            }
         }
         Some(kept)
+    }
+
+    /// What a clone's block held before its first write lies under its base or its parent.
+    fn add_inherited(&mut self, kept: &mut Kept, entry: &ShardEntry, addr: BlockAddr) {
+        for server in self.keepers_of(entry) {
+            if self.links.get(&server).is_none_or(|it| it.version() < SHOWS_INHERITED) {
+                continue;
+            }
+            match self.ask(server, &Query::Kept(entry.shard, addr, Version::INHERITED)) {
+                // Bytes with no version lie under a missing one, and are not the parent's.
+                Some(Answer::Kept(None | Some(KeptBytes { version: None, .. }))) => {}
+                Some(Answer::Kept(Some(bytes))) => {
+                    let bytes = KeptBytes { version: Some(Version::INHERITED), ..bytes };
+                    match KeptCopy::of(server, bytes, kept.version) {
+                        Some(copy) => kept.add(copy),
+                        None => kept.silent.push(server),
+                    }
+                }
+                _ => kept.silent.push(server),
+            }
+        }
+        kept.copies.sort_by_key(|it| it.server);
+        kept.silent.sort();
+        kept.silent.dedup();
     }
 
     /// The highest version stands for the newest, which is all that an earlier release can be asked for.

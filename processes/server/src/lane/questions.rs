@@ -27,7 +27,11 @@ impl Lane {
                 (node, ToNode::LastHeard(number, server))
             }
             Query::Kept(shard, addr, wanted) => {
-                return machine.store.read_kept(shard, addr, wanted, number);
+                return match machine.apply(|server, io| server.kept_block(io, shard, addr, wanted))
+                {
+                    Some((addr, wanted)) => machine.store.read_kept(shard, addr, wanted, number),
+                    None => self.to_front.answer(number, Answer::Kept(None)),
+                };
             }
             Query::Replaced(shard, addr) => {
                 let versions = machine.store.replaced_versions(shard, addr).into_iter().map(Some);

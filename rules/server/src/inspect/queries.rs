@@ -14,6 +14,7 @@ use onecopy_wire::version::Since;
 use onecopy_wire::{BlockAddr, ServerId, ShardId, Time, Version};
 
 use crate::cache::Staged;
+use crate::inheritance::Whereabouts;
 use crate::primary::{Holdings, Primary};
 use crate::shard::{Role, Shard};
 use crate::{Server, ServerIo};
@@ -220,6 +221,25 @@ impl Server {
             is_blank: io.disk.state(shard.entry.shard).position == Version::ZERO,
             resync: shard.primary().and_then(|it| it.log.resync_progress()),
             damage: io.disk.damage(shard.entry.shard),
+        }
+    }
+
+    /// The block that a [`Query::Kept`] reads, and its version. `None` if a clone inherits no bytes there.
+    pub fn kept_block(
+        &self,
+        io: &ServerIo<'_>,
+        shard: ShardId,
+        addr: BlockAddr,
+        wanted: Version,
+    ) -> Option<(BlockAddr, Version)> {
+        if wanted != Version::INHERITED || self.host.volumes.cloned(addr.volume()).is_none() {
+            return Some((addr, wanted));
+        }
+        // A disk that lacks writes would take an earlier block of the original for the parent's.
+        let is_whole = io.disk.state(shard).complete;
+        match is_whole.then(|| self.view(io, shard).inherited(addr))? {
+            Whereabouts::At(place) => Some((place, io.disk.version(shard, place))),
+            Whereabouts::Zeros | Whereabouts::Unknown => None,
         }
     }
 
