@@ -123,3 +123,50 @@ fn one_pause_fails_no_queued_write_that_still_has_time() -> Verdict {
     }
     Ok(())
 }
+
+/// The longest wait among 1,000 scans a second, while the node's round trip is each of these in turn.
+fn longest_wait_through(
+    round_trips: impl IntoIterator<Item = (u64, Duration)>,
+) -> Verdict<Duration> {
+    let mut sim = Sim::healthy(Config { inspections: 0.0, ..config() })?;
+    // The caller judges the waits, and no call fails for this.
+    sim.excuse(&[Failure::Forbidden]);
+    let (mut open, mut longest, mut calls) = (VecDeque::new(), Duration::ZERO, 0);
+    for (millis, span) in [(2, ms(1000))].into_iter().chain(round_trips) {
+        sim.inject(&[Delay(Host::Node(0), millis / 2)])?;
+        let end = sim.now() + span;
+        while sim.now() < end {
+            calls += 1;
+            open.push_back((sim.call(0, block(calls % 8192), Op::Scan)?, sim.now()));
+            sim.run_for(ms(1))?;
+            while open.pop_front_if(|it| sim.result(it.0).is_some()).is_some() {}
+            longest = longest.max(open.front().map_or(Duration::ZERO, |it| sim.now() - it.1));
+        }
+    }
+    Ok(longest)
+}
+
+/// A round trip that gains 10 ms after each `gap`, up to `last`, and then stays.
+fn growing((last, gap): (u64, u64)) -> Vec<(u64, Duration)> {
+    (1..=last / 10).map(|it| (10 * it, ms(gap))).chain([(last, ms(8000))]).collect()
+}
+
+#[test]
+fn calls_do_not_pile_up_when_the_route_grows_suddenly_or_by_degrees() -> Verdict {
+    let sudden = [40, 70, 90, 110, 130, 170, 250].map(|it| vec![(it, ms(15_000))]);
+    let twice = vec![(100, ms(3000)), (220, ms(12_000))];
+    let gradual = [(300, 1000), (150, 200), (150, 400)].map(growing);
+    for route in sudden.into_iter().chain([twice]).chain(gradual) {
+        let longest = longest_wait_through(route.clone())?;
+        assert!(longest < ms(5000), "{longest:?} with {route:?}");
+    }
+    Ok(())
+}
+
+/// A known issue: while it grows that fast, each trial of a larger window seems to make a queue.
+#[test]
+#[should_panic(expected = "a call waited")]
+fn nor_do_they_while_it_grows_by_50_ms_a_second() {
+    let longest = longest_wait_through(growing((300, 200))).unwrap();
+    assert!(longest < ms(5000), "a call waited {longest:?}");
+}
