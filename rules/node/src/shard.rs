@@ -15,6 +15,11 @@ use super::{Frames, Io, Node};
 use onecopy_protocol::copies::{CopyEvent, LeaseKey};
 use onecopy_protocol::guard::Guard;
 
+/// The receipts that only a write may take which holds a numbered one up, and the last of them,
+/// which are for the one that holds up the oldest.
+const SPARE_RECEIPTS: usize = 16;
+const LAST_RECEIPTS: usize = 4;
+
 #[derive(Clone, Copy)]
 pub(super) struct Session {
     pub server: ServerLane,
@@ -108,8 +113,24 @@ impl Shard {
 
     /// Whether another write leaves the primary every receipt that a retry may need.
     pub fn has_receipt_left(&self) -> bool {
-        !self.awaits_receipts && self.receipted.len() < Receipts::MAX_UNCONFIRMED
+        !self.awaits_receipts && self.free_receipts() > SPARE_RECEIPTS
             || !Guard::WritesFitReceipts.holds()
+    }
+
+    /// The same for one that must end before write `number` can, and so before any receipt is freed.
+    pub fn has_receipt_ahead_of(&self, number: u64) -> bool {
+        let is_oldest = self.unconfirmed.front() == Some(&number);
+        self.free_receipts() > if is_oldest { 0 } else { LAST_RECEIPTS }
+    }
+
+    fn free_receipts(&self) -> usize {
+        Receipts::MAX_UNCONFIRMED.saturating_sub(self.receipted.len())
+    }
+
+    /// Whether many later writes have ended, whose receipts this one keeps in use.
+    pub fn has_been_passed(&self, number: u64) -> bool {
+        let later = |all: &VecDeque<u64>| all.len() - all.partition_point(|&it| it <= number);
+        later(&self.receipted) >= later(&self.unconfirmed) + Receipts::MAX_UNCONFIRMED / 4
     }
 
     /// Whether it is worth looking for the writes that wait for receipts.

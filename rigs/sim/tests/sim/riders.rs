@@ -182,3 +182,30 @@ fn a_read_does_not_pass_an_update_whose_caller_has_left() {
         sim.finish()
     });
 }
+
+#[test]
+fn conditional_riders_of_writes_that_are_given_up_do_not_wait_for_the_receipts_behind_them()
+-> Verdict {
+    for rows in [1, 8] {
+        let mut sim = Sim::healthy(Config { inspections: 0.0, ..config() })?;
+        let old = Op::WriteIf(sim.write(0, block(100), Keep)?);
+        sim.run_for(ms(2000))?;
+        sim.excuse(&OUTAGE);
+        sim.inject(&[CutLarge(NODE, S0)])?;
+        let mut patient = Vec::new();
+        for row in (0..rows).map(block) {
+            patient.push(sim.call(0, row, Op::Read)?);
+            sim.call_within(0, row, WRITE, Some(ms(80)))?;
+            patient.extend([Op::Read, old, WRITE].map(|op| sim.call(0, row, op).unwrap()));
+        }
+        sim.run_for(ms(40))?;
+        patient.extend((0..2048).map(|it| sim.call(0, block(200 + it % 64), Op::Discard).unwrap()));
+        sim.run_for(ms(100))?;
+        sim.inject(&[PowerCut(S0)])?;
+        sim.run_for(ms(3000))?;
+        let waits = |&&it: &&OpId| matches!(sim.result(it), None | Some(Done::Failed(_)));
+        assert_eq!(patient.iter().filter(waits).count(), 0, "with {rows} rows");
+        sim.finish()?;
+    }
+    Ok(())
+}

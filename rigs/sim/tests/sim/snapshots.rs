@@ -3,7 +3,7 @@
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Promise::OneMoment;
-use onecopy_sim::{Config, Done, Host, Op, Plan, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Config, Done, Fault, Host, Op, Plan, Sim, Verdict, ensure, ms};
 use onecopy_wire::inspect::{Answer, Duty, Query};
 use onecopy_wire::session::{Failure, Placement, Source};
 use onecopy_wire::snapshot::{CutStep, Fold, Snapshot};
@@ -171,6 +171,40 @@ fn its_write_waits_while_that_mirror_is_away() {
         is_readable(&mut sim, snapshot)?;
         sim.finish()
     });
+}
+
+/// `faults` come while that write is on its way.
+fn write_others_meanwhile(faults: &[Fault]) -> Verdict {
+    let mut sim = start(Config { inspections: 0.0, ..config() })?;
+    take(&mut sim)?;
+    sim.excuse(&OUTAGE);
+    sim.inject(&[Damage(0, BLOCK), Crash(S1)])?;
+    sim.run_for(ms(2000))?;
+    let write = sim.call(0, BLOCK, WRITE)?;
+    sim.inject(faults)?;
+    sim.run_for(ms(500))?;
+    for _ in 0..200 {
+        let began = sim.now();
+        for other in Vec::from_iter((1..=16).map(|it| sim.call(0, block(it), WRITE).unwrap())) {
+            assert!(matches!(sim.wait(other)?, Done::Written(_)));
+        }
+        assert!(sim.now() - began < ms(500), "the others took {:?}", sim.now() - began);
+    }
+    sim.inject(&[Start(S1)])?;
+    assert!(matches!(sim.wait(write)?, Done::Written(_)));
+    sim.finish()
+}
+
+#[test]
+fn the_nodes_other_writes_go_on_meanwhile() -> Verdict {
+    write_others_meanwhile(&[])
+}
+
+/// A known issue: a refusal for now says nothing of an earlier attempt, so the write keeps its number.
+#[test]
+#[should_panic(expected = "the others took")]
+fn so_they_do_if_an_attempt_at_it_has_had_no_answer() {
+    write_others_meanwhile(&[HangUp(S0, Host::Node(0))]).unwrap();
 }
 
 #[test]
