@@ -64,8 +64,17 @@ pub async fn ask_majority(node: &Node) -> Result<(), String> {
     while !are_majority(&reports) {
         reports.extend(answers.next().await.ok_or("no majority tells it its positions")?);
     }
+    take_over(node, &reports[1..]).await
+}
+
+/// Only once it knows every term that they may be of. A deposed leader would give a primary that
+/// has been replaced a lease with its successor's position, and that would take its disk for old.
+async fn take_over(node: &Node, reports: &[Report]) -> Result<(), String> {
     let store = &node.machine.store;
-    reports[1..].iter().for_each(|it| store.witness.merge(&store.image(), &it.testimony));
+    if reports.iter().any(|it| store.witness.lags(&it.testimony)) {
+        node.confirm().await?;
+        reports.iter().for_each(|it| store.witness.merge(&store.image(), &it.testimony));
+    }
     Ok(())
 }
 
@@ -98,10 +107,9 @@ pub async fn copy_while_leading(node: &Node) -> Infallible {
         sleep(COPY_PERIOD).await;
         if leads()
             && Guard::LeaderReadsOthersPositions.holds()
-            && let Ok(Report { testimony, .. }) =
-                peer.ask(Request::Positions { is_closed: false }).await
+            && let Ok(report) = peer.ask(Request::Positions { is_closed: false }).await
         {
-            node.machine.store.witness.merge(&node.machine.store.image(), &testimony);
+            drop(take_over(node, &[report]).await);
         }
     };
     let is_due = || {

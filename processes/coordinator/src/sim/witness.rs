@@ -336,6 +336,41 @@ async fn idle_after_a_write_past_the_leader() {
     pass();
 }
 
+/// The leader is cut off while the others go on to a new term. Then it reaches their follower again.
+async fn deposed_leader_reads_a_later_term() {
+    let ([old, followers @ ..], entry) = open().await;
+    let successor = || {
+        let nodes = with(|world| followers.map(|id| world.machines[&id].node.clone().unwrap()));
+        nodes.into_iter().find(|it| it.reign.borrow().is_some())
+    };
+    followers.into_iter().for_each(|id| cut(old, id));
+    let leader = loop {
+        match successor() {
+            Some(leader) => break leader,
+            None => sleep(Duration::from_millis(10)).await,
+        }
+    };
+    let ShardEntry { shard, revision, floor: position, .. } = entry;
+    let primary = Member { server: entry.home[0], incarnation: Incarnation(1) };
+    let change = Change::Members { primary, mirror: None, position };
+    let proposals = vec![Proposal { shard, revision, change }];
+    assert!(visit(leader.id, async |node| node.proposals.submit(proposals).await).await.unwrap());
+    let next = leader.machine.ledger.borrow().state.map().shards[0];
+    assert!(next.term > entry.term);
+    while note(next, next.start, &followers).await.is_none() {
+        sleep(Duration::from_millis(10)).await;
+    }
+    with(|world| world.cuts.clear());
+    cut(old, leader.id);
+    for _ in 0..100 {
+        let promise = send(entry, now(), Version::ZERO, old).await;
+        let is_own = promise.is_none_or(|it| it.shards[0].highest < next.start);
+        expect(is_own, "set back: a primary is told of its successor's write as its own");
+        sleep(Duration::from_millis(30)).await;
+    }
+    pass();
+}
+
 async fn takeover_from_behind() {
     let ([leader, one, _], entry @ ShardEntry { shard, revision, .. }) = open().await;
     let position = Version(write(entry, &[leader, one]).await.0 - 1);
@@ -454,6 +489,11 @@ fn no_witnessed_write_is_forgotten_in_a_storm() {
 fn nor_is_one_forgotten_by_a_witness_that_is_killed() {
     always(kill_beside_a_dead_witness);
     always(|| writes_through(kills::kills_beside_the_dead));
+}
+
+#[test]
+fn no_lease_comes_with_a_later_terms_position() {
+    always(deposed_leader_reads_a_later_term);
 }
 
 /// The leader would in time read the write from the third witness, which must not be what saves it.

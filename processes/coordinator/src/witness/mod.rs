@@ -90,6 +90,17 @@ impl SharedWitness {
         self.testify()
     }
 
+    /// Whether [`Self::merge`] may raise a position.
+    pub fn lags(&self, testimony: &Testimony) -> bool {
+        let witness = self.lock();
+        let (own, known) = witness.known();
+        let has_news = |history, positions: &Positions| {
+            positions.iter().any(|(shard, it)| history != own || it > known.of(shard))
+        };
+        has_news(testimony.history, &testimony.positions)
+            || testimony.remembered.as_ref().is_some_and(|(mark, it)| has_news(mark.history, it))
+    }
+
     /// Takes over what belongs to the history of `image`.
     pub fn merge(&self, image: &Image, testimony: &Testimony) {
         let Some((history, _)) = image.founding() else { return };
