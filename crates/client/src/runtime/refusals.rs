@@ -35,7 +35,8 @@ impl Refusals {
         if matches!(error, NetError::Refused(_) | NetError::Auth(AuthError::Expired)) {
             self.run.note(now);
         }
-        if error.is_mismatch() {
+        // After a restart of the coordinators, one side has only yet to hear of it.
+        if error.is_mismatch() && !matches!(error, NetError::OtherEpoch) {
             if self.last.replace((server, error.to_string())).is_none() {
                 tracing::warn!("cannot use server {server}: {error}");
             }
@@ -73,6 +74,15 @@ mod tests {
 
     fn at(seconds: u64) -> Time {
         Time::ZERO + Duration::from_secs(seconds)
+    }
+
+    #[test]
+    fn a_server_that_has_yet_to_hear_of_a_restart_of_the_coordinators_is_only_away() {
+        let mut refusals = Refusals::default();
+        refusals.note_lost(at(1), ServerId(0), &NetError::OtherEpoch);
+        assert_eq!(refusals.last, None);
+        refusals.note_lost(at(1), ServerId(0), &NetError::Refused("it is full".into()));
+        assert!(refusals.last.is_some());
     }
 
     #[test]
