@@ -1,6 +1,6 @@
 # 4002: every frozen node in a hot block's line gets its turn, so others wait 100 ms for each
 
-**Found by** an independent test at the start of 0.7.0. It is open, and no fix has been tried.
+**Found by** an independent test at the start of 0.7.0.
 
 **Breaks** U4 ("holds the block's other writers for 100 ms to 1 s, plus a lease if frozen"), L4 and failures.md ("A node freezes or is cut off: ... 1.25 s"). No wrong answer.
 
@@ -14,6 +14,8 @@ By the code, plain writes of the block wait in the same line, 300 nodes would ma
 out that waiter's whole patience. So the waits add up, one node after the other, while leases and challenges of dead nodes run out side by side. A node with a request in flight renews every 150 ms,
 so the primary knows within a second that all of them are silent (`Nodes::last_heard_on`).
 
-**Idea.** Answer `Busy` to a waiter whose connection has been silent for, say, `LATE`, in place of giving it the turn.
+**Fix.** A waiter whose connection has been silent for 500 ms is answered `Busy` in place of getting the turn. The primary's own stalls do not count.
 
-**Test.** tests/cases/failover/frozen_nodes_each_get_their_turn.py, which is expected to fail.
+**Tests.** `nodes_that_freeze_together_in_line_do_not_each_get_a_turn` had a wait of 3.2 s behind 40 nodes without the fix, and has one under 1 s with it. The script is failover/frozen_nodes_each_get_their_turn.py.
+
+**Cost.** A live node that pauses for that long, just as its turn comes, goes to the end of the line.

@@ -510,6 +510,26 @@ fn a_distant_writer_that_freezes_in_its_longer_turn_costs_a_second_at_most() -> 
 }
 
 #[test]
+fn nodes_that_freeze_together_in_line_do_not_each_get_a_turn() -> Verdict {
+    const FROZEN: usize = 40;
+    for last in [QUICK, Op::Write(Keep)] {
+        let mut sim = calm(Config { nodes: FROZEN + 2, ..config() })?;
+        sim.excuse(&OUTAGE);
+        sim.call(1, BLOCK, update(ms(80), Ending::Write))?;
+        sim.run_to(|sim| sim.function_runs() == 1)?;
+        for node in 2..FROZEN + 2 {
+            sim.call(node, BLOCK, QUICK)?;
+        }
+        sim.run_for(ms(20))?;
+        sim.inject(&Vec::from_iter((2..FROZEN + 2).map(|it| Freeze(Host::Node(it)))))?;
+        let wait = time_writes(&mut sim, [(0, last)])?;
+        assert!(wait < LONGEST_TURN, "{wait:?}");
+        sim.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
 fn a_write_that_is_given_up_in_line_never_lands_on_a_later_one() {
     needs(Guard::ChallengeAfterLine, NotLate, || {
         let mut sim = calm(config())?;

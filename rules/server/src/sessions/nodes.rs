@@ -416,7 +416,7 @@ impl Nodes {
         self.last_heard_on(self.connection_of(node)?)
     }
 
-    pub(super) fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
+    pub fn last_heard_on(&self, conn: ConnId) -> Option<Time> {
         Some(self.connections.get(&conn)?.heard)
     }
 

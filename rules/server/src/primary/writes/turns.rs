@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use onecopy_protocol::health::LATE;
 use onecopy_protocol::known_map::is_deleted;
 use onecopy_protocol::timing::TICK;
 use onecopy_wire::sequence::{LONGEST_TURN, Purpose};
@@ -148,7 +149,10 @@ impl Primary {
 
     fn give_turn(&mut self, cx: &mut Cx<'_>, Waiter { caller, purpose, patience, .. }: Waiter) {
         let Caller { sender, addr, .. } = caller;
-        if !self.log.is_open()
+        // A node that waits keeps renewing. Those that froze together would each use up a turn.
+        let heard = cx.host.nodes.last_heard_on(sender.conn);
+        if heard.is_some_and(|it| cx.host.stalls.waited(it) > LATE)
+            || !self.log.is_open()
             || !self.log.may_answer(cx.now, sender.listed)
             || is_deleted(&cx.host.volumes, addr)
         {
