@@ -1,6 +1,6 @@
 # 4021: near the limit of 350 holders, SQLite's statements wait over 10 s and a live writer loses its lock
 
-**Found by** an independent test at the start of 0.7.0. It is open, and no fix has been tried.
+**Found by** an independent test at the start of 0.7.0.
 
 **Promise.** Q2 and sqlite.md: "A transaction that is merely long keeps its lock", and "At most 350 connections can hold a lock at once". Also D4: nothing fails here, and a statement waits over 5 s.
 
@@ -15,6 +15,13 @@
 That asks 1,400 durable, conditional writes a second of one block, which gives about 100. Each connection has its own thread and version, also within one process, so each win makes all the others conflict, read and try again.
 So renewals saturate the block from about 25 holders on. `SILENCE` (`lock/entry/mod.rs:24`) stays 3 s however many hold, and a writer's renewal has no precedence.
 SQLite counts only its own sleeps towards the busy timeout, and each `xLock` now takes seconds.
-One renewal for all of a process's entries, or a heartbeat and a silence that grow with the holders, would bound it.
 
-**Test.** tests/cases/connectors/sqlite_live_writer_is_ousted_among_many_readers.py, which is expected to fail.
+**Fix.** From eight holders on, a process renews all its readers of a database in one write. Each posts the beat that it wants, and one of them stores them all.
+A reader trusts its entry from when it posted, and only if that very beat was stored. If it was not, the reader renews by itself as before. Writers always do.
+The block's layout and the times are unchanged, so older extensions can share the database.
+
+A heartbeat that slows down with the number of holders was not built. With 340, a dead process would keep writers out for half a minute.
+
+**Tests.** `a_process_renews_its_many_readers_together_and_they_keep_their_locks`, and connectors/sqlite_live_writer_is_ousted_among_many_readers.py.
+
+**Left.** The writes now grow with the number of processes. By the same arithmetic, over 25 processes that each hold a lock for long still saturate the block if a commit takes 10 ms. That was not run.

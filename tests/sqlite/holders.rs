@@ -1,6 +1,7 @@
 //! Holders of a lock that die or freeze.
 
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -144,4 +145,32 @@ fn a_writer_on_a_slow_link_does_not_lose_its_lock_behind_its_own_writes() {
         assert_eq!(update.join().unwrap(), "");
     });
     assert_eq!(reader.run("SELECT count(*) FROM accounts WHERE balance = 101;"), "1000");
+}
+
+#[test]
+#[ignore = "needs sqlite3 and python3"]
+fn a_process_renews_its_many_readers_together_and_they_keep_their_locks() {
+    let (cluster, _shell) = bank("");
+    let mut python = Command::new("/usr/bin/python3");
+    python.args(["-c", include_str!("many_readers.py"), &library()]);
+    python.env("ONECOPY_CLUSTER", cluster.file_path());
+    let mut readers = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(readers.stdout.take().unwrap()).lines();
+    assert_eq!(lines.next().unwrap().unwrap(), "reading");
+
+    let volume = cluster.client(0).volume("db").unwrap();
+    let writes = || volume.scan(0).unwrap().version().0;
+    let (before, began) = (writes(), Instant::now());
+    thread::sleep(Duration::from_secs(2));
+    let each_second = (writes() - before) as f64 / began.elapsed().as_secs_f64();
+    // The 64 would make 256 on their own.
+    assert!(each_second < 100.0, "{each_second} renewals a second");
+
+    // It watches them for longer than a silent holder is given.
+    let mut writer = Shell::open(cluster.file_path());
+    let said = writer.run(".timeout 4000\nINSERT INTO transfers VALUES (1);");
+    assert!(said.contains("locked"), "{said}");
+    drop(readers.stdin.take());
+    assert_eq!(lines.next().unwrap().unwrap(), "each has kept its lock");
+    assert!(readers.wait().unwrap().success());
 }

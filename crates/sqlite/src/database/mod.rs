@@ -11,7 +11,7 @@ use onecopy_client::{BLOCK_SIZE, Block, Client, ClusterFile, Failure, Placement,
 use crate::blocks::{self, BLOCK, Versions, Write, pieces};
 use crate::control::{File, Files};
 use crate::error::{Error, Result};
-use crate::lock::Lock;
+use crate::lock::{Lock, Renewals};
 use crate::ring::{self, Ring};
 use crate::snapshot::{Snapshot, Stored};
 use crate::{originals, vacancy};
@@ -65,7 +65,8 @@ impl Database {
         let volume = client.volume(name)?.interleaved(File::COUNT);
         vacancy::check(file, &volume)?;
         let (unsent, versions, last_read, declared_length) = Default::default();
-        let (lock, stage) = (Lock::new(volume.clone())?, Stage::Unchanged);
+        let renewals = Renewals::of(&client, volume.id());
+        let (lock, stage) = (Lock::new(volume.clone(), renewals)?, Stage::Unchanged);
         Ok(Self {
             lock,
             volume,

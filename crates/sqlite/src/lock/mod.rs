@@ -19,6 +19,7 @@ use crate::control::{CONTROL_BLOCK, Holder, Level};
 use crate::error::{Error, Result};
 use crate::snapshot::Snapshot;
 use entry::LockEntry;
+pub use entry::Renewals;
 use reads::Cause;
 
 pub const HEARTBEAT: Duration = Duration::from_millis(250);
@@ -89,8 +90,8 @@ pub struct Lock {
 }
 
 impl Lock {
-    pub fn new(volume: Volume) -> Result<Self> {
-        let lock_entry = LockEntry::new(volume.clone())?;
+    pub fn new(volume: Volume, renewals: Arc<Renewals>) -> Result<Self> {
+        let lock_entry = LockEntry::new(volume.clone(), renewals)?;
         let state = State {
             lock_entry,
             usage: Use::Unlocked,
@@ -302,10 +303,7 @@ fn keep(state: &Mutex<State>, changed: &Condvar) {
             Use::Locked { .. } | Use::Lingering(_) => {
                 if let Some(snapshot) = state.snapshot() {
                     drop(snapshot.follow());
-                } else if (clock::now() - state.lock_entry.written > HEARTBEAT
-                    || state.lock_entry.has_stale_surplus())
-                    && state.lock_entry.renew().is_err_and(|it| it.is_disk_full())
-                {
+                } else if state.lock_entry.show_life().is_err_and(|it| it.is_disk_full()) {
                     drop(state.confirm_or_take_snapshot());
                 }
                 MutexGuard::unlocked(&mut state, || thread::sleep(LINGER));

@@ -4,6 +4,7 @@
 //! have watched it stay the same for longer than that.
 
 mod redo;
+mod renewals;
 
 use std::sync::Arc;
 use std::thread;
@@ -14,6 +15,8 @@ use onecopy_os::{LeaseClock, clock, random};
 use onecopy_wire::Time;
 use rustc_hash::FxHashMap;
 
+pub use self::renewals::Renewals;
+use self::renewals::Wish;
 use super::turns::Turns;
 use super::{HEARTBEAT, SIGN_OF_LIFE, Step, ousted};
 use crate::control::{CONTROL_BLOCK, Claim, Control, File, Files, Holder, Level, MAX_HOLDERS};
@@ -51,10 +54,15 @@ pub struct LockEntry {
     /// The position of the last such commit that it has put in place.
     placed: Option<u64>,
     surplus: Option<redo::Surplus>,
+    renewals: Arc<Renewals>,
+    /// The beat that it has asked another connection to store, since its own last write.
+    wish: Option<Arc<Wish>>,
+    /// Those that its renewal under way stores for others.
+    granting: Vec<Arc<Wish>>,
 }
 
 impl LockEntry {
-    pub fn new(volume: Volume) -> Result<Self> {
+    pub fn new(volume: Volume, renewals: Arc<Renewals>) -> Result<Self> {
         let (beat, control, version, seen, written, lease_clock, silences) = Default::default();
         let mut lock_entry = Self {
             volume,
@@ -72,6 +80,9 @@ impl LockEntry {
             redo: None,
             placed: None,
             surplus: None,
+            renewals,
+            wish: None,
+            granting: Vec::new(),
         };
         lock_entry.refresh()?;
         Ok(lock_entry)
@@ -319,7 +330,7 @@ impl LockEntry {
         files: Files,
         claim: Option<Claim>,
     ) -> Result<bool> {
-        self.beat += 1;
+        (self.beat, self.wish) = (self.beat + 1, None);
         let mut ousted = self.control.ousted;
         let is_dead_writer = |it: &&Holder| it.level > Level::Shared && self.is_dead(it);
         if let Some(writer) = self.control.holders.iter().find(is_dead_writer) {
@@ -332,6 +343,9 @@ impl LockEntry {
         let entry = entry.map(|entry| Holder { beat: self.beat, ..entry });
         let mut next =
             Control { files, holders: self.others().chain(entry).collect(), ousted, claim };
+        for wish in &self.granting {
+            next.holders.iter_mut().for_each(|holder| wish.apply_to(holder));
+        }
         // A writer that never had the exclusive lock leaves nothing to roll back.
         let is_harmless = |it: &Holder| it.owns_journal && it.level < Level::Exclusive;
         if next.has_hot_journal() && self.control.holders.iter().any(is_harmless) {
