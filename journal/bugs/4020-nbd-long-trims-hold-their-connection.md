@@ -1,6 +1,6 @@
 # 4020: long trims hold every other request of their NBD connection for over 5 s, with no fault
 
-**Found by** an independent test at the start of 0.7.0. It is open, and no fix has been tried.
+**Found by** an independent test at the start of 0.7.0.
 
 **Promise.** N4 and P6/D4: even a server's failure is a wait of 5 s at most, and here nothing fails. jobs.rs: "a large one does not hold up small ones".
 
@@ -17,4 +17,9 @@ and fetches the map (`tools/inspect/src/lister.rs:184`), though 64 MiB lie in at
 `jobs.rs:137-140` runs the listings of all jobs whose settles have ended back to back, and meanwhile no request is read and no reply sent.
 Block status (`jobs.rs:149`) blocks in the same way, and all connections share the one listing thread.
 
-**Test.** tests/cases/connectors/nbd_long_trims_hold_their_connection.py, which is expected to fail.
+**Fix.** A request that needs a listing waits for it by itself, and the connection goes on. Each connection has one question with the listing thread at a time, so connections take turns.
+If one gets no answer, those behind it look at each block and do not wait for the same silence. A trim can now begin while block status waits, so a hole never reaches past its listing.
+
+**Tests.** connectors/nbd_long_trims_hold_their_connection.py fails without the fix. `a_connection_asks_one_question_at_a_time_and_waits_for_none` and `a_hole_ends_where_its_listing_did` are new.
+
+**Cost.** One more open file for a connection that has asked for a listing. The trims themselves are no quicker, as each listing still asks every shard.

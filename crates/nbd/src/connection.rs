@@ -277,11 +277,13 @@ impl Connection {
         // A hang-up is reported whatever the interest.
         let socket = (!self.has_hung_up).then(|| PollFd::new(&self.stream, interest));
         let ahead = self.ahead.as_ref().map(|it| PollFd::new(&it.life, PollFlags::empty()));
-        let storage = self.jobs.descriptor()?;
-        let [storage, worked] = [storage, self.workers.as_ref().map(Workers::descriptor)]
+        let (storage, listings) = self.jobs.sources()?;
+        let worked = self.workers.as_ref().map(Workers::descriptor);
+        let others = [storage, listings.map(AsFd::as_fd), worked]
             .map(|source| source.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
-        let mut sources: Vec<_> = [socket, ahead, storage, worked].into_iter().flatten().collect();
+        let mut sources: Vec<_> = [socket, ahead].into_iter().chain(others).flatten().collect();
         unless_blocked(poll(&mut sources, None).map_err(Into::into))?;
+        listings.inspect(|it| it.note_wake_up());
         self.workers.iter().for_each(Workers::note_wake_up);
         if !self.has_hung_up && sources[0].revents().intersects(PollFlags::HUP | PollFlags::ERR) {
             self.outlast_client()?;

@@ -9,6 +9,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::os::fd::BorrowedFd;
 use std::time::{Duration, Instant};
 
@@ -21,10 +22,12 @@ use slab::Slab;
 
 use crate::Gateway;
 use crate::job::{Job, Order, Piece};
+use crate::listings::{Answer, Inquiries};
 use crate::message::{Command, extent};
 use crate::outbound::{Body, Reply};
+use crate::post::Letterbox;
 use crate::runs::Bypass;
-use crate::thin::Thin;
+use crate::thin::{Thin, Visits};
 
 /// The most pieces of one thread that are under way, apart from as many of abandoned reads.
 const DEPTH: usize = 256;
@@ -45,6 +48,7 @@ pub struct Jobs {
     timeout: Option<Duration>,
     queue: Queue,
     thin: Thin,
+    inquiries: Inquiries,
     bypass: Bypass,
     jobs: Slab<Job>,
     /// Jobs with pieces to start. They take turns, so a large one does not hold up small ones.
@@ -65,7 +69,8 @@ impl Jobs {
             volume: gateway.volume.clone(),
             timeout: gateway.timeout,
             queue,
-            thin: Thin::new(gateway.listings.clone()),
+            thin: Thin::default(),
+            inquiries: Inquiries::new(gateway.listings.clone()),
             bypass: Bypass::default(),
             jobs: Slab::new(),
             turns: VecDeque::new(),
@@ -118,14 +123,20 @@ impl Jobs {
         self.replies.drain(..)
     }
 
-    /// Becomes readable when [`Self::advance`] has more to do.
-    pub fn descriptor(&mut self) -> io::Result<Option<BorrowedFd<'_>>> {
-        (!self.is_empty()).then(|| self.queue.descriptor().map_err(io::Error::other)).transpose()
+    /// One of them becomes readable when [`Self::advance`] has more to do. Only a request that clears,
+    /// or asks for block status, needs the second.
+    pub fn sources(&mut self) -> io::Result<(Option<BorrowedFd<'_>>, Option<&Letterbox<Answer>>)> {
+        let storage = (self.queue.in_flight() > 0).then(|| self.queue.descriptor());
+        Ok((storage.transpose().map_err(io::Error::other)?, self.inquiries.letterbox()))
     }
 
     /// Does what can be done without waiting, and returns whether there was anything.
     pub fn advance(&mut self) -> bool {
         let mut progressed = false;
+        while let Some((key, listed, answer)) = self.inquiries.next_answer() {
+            self.note_listing(key, &listed, answer);
+            progressed = true;
+        }
         while self.pieces.len() < if self.wants_reads { DEPTH } else { 2 * DEPTH }
             && let Some(job) = self.turns.pop_front()
         {
@@ -146,9 +157,10 @@ impl Jobs {
     fn start_piece(&mut self, key: usize) {
         let job = &mut self.jobs[key];
         if job.header.command == Command::Status && job.unsettled.is_empty() {
-            let (length, may_hold_data) = self.thin.first_run(&job.unstarted);
-            let body = Body::Bytes(extent(length as u32, may_hold_data));
-            return self.replies.push((self.jobs.remove(key).header, Ok(body)));
+            return match self.thin.known_run(&job.unstarted) {
+                Ok(length) => self.tell_status(key, (length, true)),
+                Err(unknown) => self.inquiries.ask(key, unknown),
+            };
         }
         let (command, (piece, has_more)) = (job.header.command, job.cut_piece(key));
         if has_more {
@@ -227,11 +239,28 @@ impl Jobs {
         self.settled.insert(shard);
         let job = &mut self.jobs[key];
         if job.running == 1 && job.unsettled.is_empty() && job.error.is_none() {
-            if job.header.command.writes() {
-                job.visits = self.thin.visits(&job.unstarted);
+            let clears = job.header.command.writes();
+            match clears.then(|| self.thin.begin_clearing(&job.unstarted)).flatten() {
+                Some(blocks) => self.inquiries.ask(key, blocks),
+                None => self.turns.push_back(key),
             }
-            self.turns.push_back(key);
         }
+    }
+
+    fn note_listing(&mut self, key: usize, listed: &Range<u64>, answer: Answer) {
+        let job = &mut self.jobs[key];
+        if job.header.command == Command::Status {
+            let run = self.thin.listed_run(&job.unstarted, listed, answer);
+            return self.tell_status(key, run);
+        }
+        job.visits = answer.map(|with_data| Visits::new(listed, with_data));
+        job.deadline = deadline(self.timeout);
+        self.turns.push_back(key);
+    }
+
+    fn tell_status(&mut self, key: usize, (length, may_hold_data): (u64, bool)) {
+        let body = Body::Bytes(extent(length as u32, may_hold_data));
+        self.replies.push((self.jobs.remove(key).header, Ok(body)));
     }
 
     fn deliver(&mut self, tag: usize, page: Page) {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use onecopy_wire::BLOCK_SIZE;
 use roaring::RoaringTreemap;
 
-use crate::listings::Listings;
+use crate::listings::Answer;
 
 const BLOCK: u64 = BLOCK_SIZE as u64;
 /// For fewer bytes, a look at each block is quicker than a question to each shard.
@@ -14,8 +14,8 @@ const LONG: u64 = 64 << 20;
 const GRAIN: u64 = 4 << 20;
 
 /// What one connection knows of the volume's holes.
+#[derive(Default)]
 pub struct Thin {
-    listings: Listings,
     /// The grains that were seen to hold data. To go on saying so is never wrong.
     filled: RoaringTreemap,
 }
@@ -24,37 +24,33 @@ pub struct Thin {
 pub struct Visits(RoaringTreemap);
 
 impl Thin {
-    pub fn new(listings: Listings) -> Self {
-        Self { listings, filled: RoaringTreemap::new() }
+    /// The blocks to list before `bytes` are cleared, unless it is quicker to look at each.
+    pub fn begin_clearing(&mut self, bytes: &Range<u64>) -> Option<Range<u64>> {
+        self.filled.remove_range(bytes.start / GRAIN..bytes.end.div_ceil(GRAIN));
+        (bytes.end - bytes.start >= LONG).then(|| bytes.start / BLOCK..(bytes.end - 1) / BLOCK)
     }
 
-    /// `None` if every block must be looked at: the range is short, or a primary does not answer
-    /// just now.
-    pub fn visits(&mut self, bytes: &Range<u64>) -> Option<Visits> {
-        self.filled.remove_range(bytes.start / GRAIN..bytes.end.div_ceil(GRAIN));
-        if bytes.end - bytes.start < LONG {
-            return None;
+    /// How many of the first `bytes` were seen to hold data, or else the blocks to list.
+    pub fn known_run(&self, bytes: &Range<u64>) -> Result<u64, Range<u64>> {
+        let end = self.end_of_run(bytes);
+        match self.filled.contains(bytes.start / GRAIN) {
+            true => Ok(end - bytes.start),
+            false => Err(bytes.start / BLOCK..end.div_ceil(BLOCK)),
         }
-        let last = (bytes.end - 1) / BLOCK;
-        let mut blocks = self.listings.with_data(bytes.start / BLOCK..last)?;
-        // A visit to the last block finds out if the volume has shrunk.
-        blocks.insert(last);
-        Some(Visits(blocks))
     }
 
     /// How many of the first `bytes` are alike, and whether they may hold data. The others are zeros.
-    pub fn first_run(&mut self, bytes: &Range<u64>) -> (u64, bool) {
-        let first = bytes.start / GRAIN;
-        if !self.filled.contains(first) {
-            let unknown = bytes.start / BLOCK..self.end_of_run(bytes).div_ceil(BLOCK);
-            match self.listings.with_data(unknown) {
-                Some(blocks) => {
-                    self.filled.extend(blocks.iter().map(|block| block * BLOCK / GRAIN))
-                }
-                None => return (LONG.min(bytes.end - bytes.start), true),
-            }
-        }
-        (self.end_of_run(bytes) - bytes.start, self.filled.contains(first))
+    pub fn listed_run(
+        &mut self,
+        bytes: &Range<u64>,
+        listed: &Range<u64>,
+        answer: Answer,
+    ) -> (u64, bool) {
+        let Some(blocks) = answer else { return (LONG.min(bytes.end - bytes.start), true) };
+        self.filled.extend(blocks.iter().map(|block| block * BLOCK / GRAIN));
+        // A clearing may have begun meanwhile, and forgotten the data that ended the question.
+        let end = self.end_of_run(&(bytes.start..bytes.end.min(listed.end * BLOCK)));
+        (end - bytes.start, self.filled.contains(bytes.start / GRAIN))
     }
 
     fn end_of_run(&self, bytes: &Range<u64>) -> u64 {
@@ -66,9 +62,31 @@ impl Thin {
 }
 
 impl Visits {
+    pub fn new(listed: &Range<u64>, mut with_data: RoaringTreemap) -> Self {
+        // A visit to the last block, which follows those, finds out if the volume has shrunk.
+        with_data.insert(listed.end);
+        Self(with_data)
+    }
+
     /// The first byte from `offset` on that lies in a block to visit.
     pub fn next(&mut self, offset: u64) -> u64 {
         self.0.remove_range(..offset / BLOCK);
         self.0.min().map_or(offset, |block| offset.max(block * BLOCK))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_hole_ends_where_its_listing_did() {
+        let (mut thin, all) = (Thin::default(), 0..4 * GRAIN);
+        let listed = thin.known_run(&all).unwrap_err();
+        let with_data = RoaringTreemap::from_iter([2 * GRAIN / BLOCK]);
+        assert_eq!(thin.listed_run(&all, &listed, Some(with_data)), (2 * GRAIN, false));
+        let listed = thin.known_run(&all).unwrap_err();
+        thin.begin_clearing(&(2 * GRAIN..2 * GRAIN + 1));
+        assert_eq!(thin.listed_run(&all, &listed, Some(RoaringTreemap::new())), (2 * GRAIN, false));
     }
 }

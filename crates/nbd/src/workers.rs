@@ -161,7 +161,7 @@ fn work(
         if progressed {
             last_work = now;
         } else if !spin::goes_on(now, last_work + spin) {
-            let sources = [Some(letters.as_fd()), jobs.descriptor()?].into_iter().flatten();
+            let sources = [Some(letters.as_fd()), jobs.sources()?.0].into_iter().flatten();
             let mut sources =
                 Vec::from_iter(sources.map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN)));
             retry_on_intr(|| poll(&mut sources, None))?;
