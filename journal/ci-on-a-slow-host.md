@@ -37,3 +37,28 @@ The goal of 35 minutes is missed. Most of the time is the fixed bugs' scripts, w
 | `pg_standby_shows_a_new_timelines…` | Its primary, which is on files, archived nothing. It was probably stopped before its archiver had started | The set-up waits for the history |
 
 A second reader found the assertions of the first two rows as strict, and their limits on time **looser**. Nobody read the others. Other scripts may still run out of time on such a host.
+
+## A third run, on another slow host
+
+At 6594ada8 a run took 75 minutes, and three tests failed.
+
+| test | cause | change |
+|---|---|---|
+| `one_stale_copy_is_found_among_a_thousand_processes` | One process plays 750 servers, beside 31 other tests, and five missed the audit's 3 s | Four cores of its own |
+| `lost_hosts::nor_without_full_page_writes` | The takeover took 11.3 s of its 10. About 4.5 s are waits for leases. The redo took 5.1 s, where it takes 0.4 to 0.6 on a sound host. Meanwhile the test forked `psql` every 20 ms on the same three cores, and the busiest tests ran beside it | It polls the lock file, and starts after the scripts. The limit stays |
+| 1109 | Its output was lost. By reading, it took a recovery of over 6 s for a failed start | It waits until the recovery has ended or the server has, and demands a log with no error |
+
+The last is of a kind. Some 40 waits in PostgreSQL's scripts gave a state 5 to 20 s that no promise gives a time for, and that their bug prevents for good. They now give it a minute.
+
+**The scripts now run on tmpfs,** but for those of load and limits. That had lost twice, as it might change what they stage. On a sound day, a synced write of 8 KiB took:
+
+| on | median | p90 |
+|---|--:|--:|
+| the disk | 0.14 ms | 0.21 ms |
+| ext4 on a loop device in RAM | 0.13 ms | 4 ms, as its kernel threads wait for busy cores |
+| tmpfs | 0.001 ms | 0.002 ms |
+
+So a sound disk adds about as much as one more hop, and a slow one 5 to 60 ms. The loop device lost by its tail.
+
+All 397 of those lines then ran once, five to a set of three cores or at the lowest priority beside compilers. Four failed. Two were simply starved: 468, which limits a wait, and 1103, whose coordinators lost their majority.
+Two had a race in their set-up, which is mended: 4024 missed the backend that it meant to stop, and 1202 deleted a file before the agent had read it.

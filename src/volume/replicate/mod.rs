@@ -8,7 +8,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use onecopy_cluster::ClusterFile;
+use onecopy_cluster::{ClusterFile, Control};
 use onecopy_inspect::{Lister, Snapshots};
 
 pub use self::pair::OWN_MOMENT;
@@ -58,6 +58,8 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
     let mut pair = Some(Pair::connect(options, global, None)?);
     let (mut nodes, mut is_full) = (Vec::from_iter(pair.iter().map(Pair::node)), options.full);
     let (every, mut is_agreed) = (options.every.and_then(|it| it.0), options.yes);
+    // A promotion asks only while the replica's holder runs, and after failed rounds it lacks the most.
+    let mut failed: Option<Pair> = None;
     loop {
         let began = Instant::now();
         let mut round = || {
@@ -65,14 +67,19 @@ pub fn run(options: &Options, global: &Global) -> Result<()> {
             let mut it =
                 connected.unwrap_or_else(|| Pair::connect(options, global, Some(&mut nodes)))?;
             let round = it.round(is_full.then_some(&mut is_agreed), began);
-            let round = round.map_err(|error| it.replica.explain(error))?;
-            (pair, is_full) = (Some(it), false);
-            anyhow::Ok(round)
+            let round = round.map_err(|error| it.replica.explain(error));
+            match round {
+                Ok(_) => (pair, failed, is_full) = (Some(it), None, false),
+                Err(_) => failed = Some(it),
+            }
+            round
         };
         match (round(), every) {
             (Ok(round), _) => round.print(global)?,
             (Err(error), Some(_)) if !error.is::<Final>() => {
                 remark(format!("a round failed, and the next will make up for it: {error:#}"));
+                // A source that is gone is no reason to ask.
+                failed.take_if(|it| Control::new(&it.file).map().is_err());
             }
             (Err(error), _) => return Err(error.context("the replica has no newer moment")),
         }
