@@ -5,4 +5,4 @@
 - **Cause.** Any WAL past the volume's end counted as having caught up with a shared history. But an archive lacks the last segment, which the subscriber had had.
 - **Fix.** Only WAL that a server has streamed counts.
 - **Test.** `tests/cases/run 4101`.
-- **Cost.** That is known only for the current run. A copy that follows an archive alone, or is restarted and promoted without reaching its primary, loses its logical slots and stops its subscriptions, with a warning.
+- **Cost.** A copy that follows an archive alone loses its logical slots and stops its subscriptions, with a warning.

@@ -18,14 +18,16 @@ use onecopy_inspect::{ListError, Lister, Listing, Snapshots, Temporary, name_som
 use onecopy_map_rules::check_open;
 use onecopy_wire::map::{self, ClusterMap};
 use onecopy_wire::snapshot::SnapshotState;
-use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, VolumeId, ZERO_BLOCK};
+use onecopy_wire::{BLOCK_SIZE, Block, BlockAddr, ZERO_BLOCK};
 use roaring::RoaringTreemap;
 
 use super::backup::{self, Ending, Header};
 use super::destination::Destination;
 use super::show::{Copied, date, ensure_none_lost};
 use super::source::{Earlier, Source};
-use super::{BATCH, PRIMARY_TIMEOUT, chunks, lost_mark, progress, scan_past_damage};
+use super::{
+    BATCH, PRIMARY_TIMEOUT, chunks, lost_mark, may_have_other_holder, progress, scan_past_damage,
+};
 use crate::global::Global;
 use crate::output::remark;
 
@@ -337,15 +339,6 @@ impl<'a> Export<'a> {
         let why = self.temporary.as_ref().err().expect("a snapshot would not have this problem");
         format!("{problem} (the export took no snapshot: {why})")
     }
-}
-
-/// Whether a server outside the shard's in-sync set may have the block, and was not declared lost.
-fn may_have_other_holder(map: &ClusterMap, volume: VolumeId, block: u64) -> bool {
-    let shard = map.volumes.shard_of(BlockAddr::new(volume, block), map.shards.len());
-    let entry = &map.shards[shard.0 as usize];
-    let absent = entry.former.iter().filter(|&id| map.servers.standing(id).is_given_up());
-    let mut others = entry.home.into_iter().chain(absent).filter(|&id| !entry.has_in_sync(id));
-    others.any(|id| !map.servers.is_declared_lost(id))
 }
 
 impl Image {

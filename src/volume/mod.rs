@@ -30,8 +30,8 @@ use onecopy_auth::Right;
 use onecopy_client::{Access, EngineOptions, EngineVolume, Error, Failure, Page, Request};
 use onecopy_cluster::units::{Amount, UnitError, parse_amount};
 use onecopy_cluster::{ClusterFile, Control, Refusal, parse_size};
-use onecopy_wire::BLOCK_SIZE;
-use onecopy_wire::map::{Share, Volume, Volumes};
+use onecopy_wire::map::{ClusterMap, Share, Volume, Volumes};
+use onecopy_wire::{BLOCK_SIZE, BlockAddr, VolumeId};
 
 pub use self::show::date;
 use crate::global::Global;
@@ -365,6 +365,15 @@ fn scan_past_damage(
         answer => Ok((block, Ok(answer?.into_page().expect("a scan gives a page")))),
     });
     pages.collect()
+}
+
+/// Whether a server outside the shard's in-sync set may have the block, and was not declared lost.
+fn may_have_other_holder(map: &ClusterMap, volume: VolumeId, block: u64) -> bool {
+    let shard = map.volumes.shard_of(BlockAddr::new(volume, block), map.shards.len());
+    let entry = &map.shards[shard.0 as usize];
+    let absent = entry.former.iter().filter(|&id| map.servers.standing(id).is_given_up());
+    let mut others = entry.home.into_iter().chain(absent).filter(|&id| !entry.has_in_sync(id));
+    others.any(|id| !map.servers.is_declared_lost(id))
 }
 
 /// Counts the bytes of so many blocks, if standard error is a terminal.

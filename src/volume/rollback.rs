@@ -5,15 +5,16 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use onecopy_auth::Right;
 use onecopy_client::{Access, Error, Failure, Page};
-use onecopy_cluster::{ClusterFile, ControlError, Refusal};
+use onecopy_cluster::{ClusterFile, Control, ControlError, Refusal};
 use onecopy_inspect::{Lister, Snapshots};
 use onecopy_map_rules::{CloseFor, RewriteStep, check_open, is_closed_but_whole};
-use onecopy_wire::Version;
 use onecopy_wire::map::{Volume, Volumes};
 use onecopy_wire::snapshot::{Snapshot, SnapshotState};
+use onecopy_wire::version::ClusterVersion;
+use onecopy_wire::{Version, VolumeId};
 use roaring::RoaringTreemap;
 use serde::Serialize;
 
@@ -21,7 +22,7 @@ use super::older_libraries::OlderLibraries;
 use super::replicate::OWN_MOMENT;
 use super::rewriter::{Closer, Rewriter, is_disk_full, volumes_to_promote, volumes_to_rewrite};
 use super::show::{date, ensure_none_lost};
-use super::{PRIMARY_TIMEOUT, older_libraries, room, scan};
+use super::{PRIMARY_TIMEOUT, may_have_other_holder, older_libraries, room, scan};
 use crate::global::Global;
 use crate::output::{confirm, remark, size};
 
@@ -213,7 +214,15 @@ fn write_back(
     let changed = lister.changed(rewriter.record.id, cut)?;
     let mut wanted = changed.clone();
     wanted.remove_range(snapshot.blocks..);
-    let copy = || rewriter.copy(|blocks| flags.read(&source, blocks), &wanted, |_| Ok(()));
+    let (control, id) = (&rewriter.control, rewriter.record.id);
+    let read = |blocks: &[u64]| {
+        let pages = flags.read(&source, blocks)?;
+        if !flags.salvage {
+            refuse_absent_holders(control, id, &pages)?;
+        }
+        Ok(pages)
+    };
+    let copy = || rewriter.copy(read, &wanted, |_| Ok(()));
     let marked = match copy() {
         Err(error) if error.downcast_ref().is_some_and(is_disk_full) => {
             // The writes that are being undone may be what has filled it.
@@ -237,6 +246,23 @@ fn write_back(
 
 fn is_doubtful(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(ControlError::Refused(Refusal::GoalDoubtful(_))))
+}
+
+/// A server of version 7 calls a block lost even if its holder is only away.
+fn refuse_absent_holders(
+    control: &Control,
+    id: VolumeId,
+    pages: &[(u64, Option<Page>)],
+) -> Result<()> {
+    let mut lost = pages.iter().filter(|it| it.1.is_none()).map(|it| it.0).peekable();
+    if lost.peek().is_some()
+        && let map = control.map()?
+        && map.version < ClusterVersion(8)
+        && let Some(block) = lost.find(|&it| may_have_other_holder(&map, id, it))
+    {
+        return Err(Error::Failed { block, cause: Failure::HolderAway }).context(HOLDER_AWAY);
+    }
+    Ok(())
 }
 
 fn is_holder_away(error: &anyhow::Error) -> bool {

@@ -15,6 +15,7 @@
 #include "access/xlogrecovery.h"
 #include "catalog/pg_subscription_d.h"
 #include "catalog/pg_tablespace_d.h"
+#include "miscadmin.h"
 #include "replication/walreceiver.h"
 #include "storage/fd.h"
 #include "utils/guc.h"
@@ -129,34 +130,42 @@ stop_subscriptions(void)
 			errhint("Copy their tables anew. Then run ALTER SYSTEM RESET " WORKERS ", and restart."));
 }
 
-/* WAL from an archive does not count, as that lacks the end of what consumers have had. */
-static bool
-has_streamed_past(XLogRecPtr point)
+/*
+ * A standby that got more WAL from a server has caught up with a history that others share.  WAL from
+ * an archive does not count, as that lacks the end of what consumers have had.  The next save stores this.
+ */
+void
+waive_branch_if_caught_up(void)
 {
+	Branch		branch = onecopy_branch(agent);
 	XLogRecPtr	senders_end;
 
+	if (branch.parent == 0 || !IsUnderPostmaster)
+		return;
 	SpinLockAcquire(&WalRcv->mutex);
 	senders_end = WalRcv->latestWalEnd;
 	SpinLockRelease(&WalRcv->mutex);
-	return senders_end > point;
+	if (senders_end > branch.end && GetXLogReplayRecPtr(NULL) > branch.end)
+		onecopy_waive_branch(agent);
 }
 
 /* All of this is stored before the new timeline counts, and may be repeated until then. */
 void
 prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end)
 {
-	Branch		branch = onecopy_branch(agent);
+	Branch		branch;
 	char		segment[MAXFNAMELEN];
 
-	if (branch.parent != 0)
+	waive_branch_if_caught_up();
+	branch = onecopy_branch(agent);
+	if (branch.least != 0)
 		mark_due_files();
 
 	/*
-	 * A standby that got more WAL from a server has caught up with a history that others share.
 	 * It passes no number that PostgreSQL would take: pg_receivewal fetches no stand-in, and a
 	 * recovery from its files would end at the gap with no error.
 	 */
-	if (branch.parent == 0 || (end > branch.end && has_streamed_past(branch.end)))
+	if (branch.parent == 0)
 	{
 		WAIT_FOR(WAIT_SYNC, onecopy_claim_timeline(agent, findNewestTimeLine(parent) + 1));
 		return;

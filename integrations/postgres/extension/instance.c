@@ -22,6 +22,7 @@ StaticAssertDecl(offsetof(ControlFileData, state) == 16 && offsetof(ControlFileD
 StaticAssertDecl(offsetof(ControlFileData, crc) == 288, "a new identity writes it there");
 StaticAssertDecl(offsetof(ReplicationSlotPersistentData, database) == 64 &&
 				 offsetof(ReplicationSlotPersistentData, restart_lsn) == 80 &&
+				 offsetof(ReplicationSlotPersistentData, invalidated) == 88 && RS_INVAL_WAL_LEVEL == 3 &&
 				 offsetof(ReplicationSlotPersistentData, confirmed_flush) == 96,
 				 "the agent reads them from there");
 
@@ -125,6 +126,7 @@ save_control(const void *control, size_t size)
 static void
 save_files(bool with_relations)
 {
+	waive_branch_if_caught_up();
 	if (with_relations)
 	{
 		instr_time	started = pgstat_prepare_io_time(track_io_timing);

@@ -29,6 +29,7 @@ extern Failure onecopy_start(Agent **, const char *program, const char *cluster,
 extern bool onecopy_is_gone(Agent *);
 extern Failure onecopy_last_words(Agent *);
 extern Branch onecopy_branch(Agent *);
+extern void onecopy_waive_branch(Agent *);
 extern TimeLineID onecopy_claim_timeline(Agent *, TimeLineID);
 extern void onecopy_stop(Agent **);
 extern bool onecopy_lease_is_live(Agent *);
@@ -94,6 +95,7 @@ extern void note_archived(void);
 
 /* branch.c */
 extern TimeLineID demand_branch(void);
+extern void waive_branch_if_caught_up(void);
 extern void prepare_branch(TimeLineID parent, TimeLineID last, XLogRecPtr end);
 extern bool bars_subscriptions(void);
 

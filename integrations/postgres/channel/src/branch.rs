@@ -3,11 +3,11 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 
-/// All zeros mean that none is owed.
+/// All zeros mean that the volume has not gone back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 #[repr(C)]
 pub struct Branch {
-    /// The last timeline of which the volume had WAL.
+    /// The last timeline of which the volume had WAL. It is zero once none is owed.
     pub parent: u32,
     /// Those in between may have been used by histories that were abandoned.
     pub least: u32,
@@ -15,7 +15,7 @@ pub struct Branch {
     pub end: u64,
 }
 
-/// The agent sets it before it answers the start, and nobody changes it after that.
+/// The agent sets it before it answers the start.
 #[repr(C)]
 pub struct OwedBranch(AtomicU32, AtomicU32, AtomicU64);
 
@@ -25,6 +25,11 @@ impl OwedBranch {
         self.0.store(parent, SeqCst);
         self.1.store(least, SeqCst);
         self.2.store(end, SeqCst);
+    }
+
+    /// For a standby that has caught up with a history that others share.
+    pub fn waive(&self) {
+        self.0.store(0, SeqCst);
     }
 
     /// For PostgreSQL's recovery.

@@ -93,6 +93,11 @@ extern "C" fn onecopy_branch(agent: &Agent) -> Branch {
 }
 
 #[unsafe(no_mangle)]
+extern "C" fn onecopy_waive_branch(agent: &Agent) {
+    agent.channel.branch().waive();
+}
+
+#[unsafe(no_mangle)]
 extern "C" fn onecopy_claim_timeline(agent: &Agent, timeline: u32) -> u32 {
     agent.claim_timeline(timeline)
 }

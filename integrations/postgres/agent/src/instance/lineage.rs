@@ -77,10 +77,15 @@ impl Lineage {
     pub fn owed(&self, head: &Head) -> Branch {
         let (parent, least, end) = self.branch;
         let latest = head.latest_timeline();
-        if parent == 0 || latest > parent && !head.is_in_archive_recovery() {
+        if latest > parent && !head.is_in_archive_recovery() {
             Branch::default()
         } else {
-            Branch { parent: parent.max(latest), least, end }
+            Branch { parent: if parent == 0 { 0 } else { parent.max(latest) }, least, end }
         }
+    }
+
+    /// PostgreSQL may have waived it since the start.
+    pub fn follow(&mut self, Branch { parent, least, end }: Branch) {
+        self.branch = (parent, least, end);
     }
 }

@@ -96,7 +96,9 @@ impl Saver {
 
     /// Tells whether it has left garbage for the keeper.
     pub(super) fn save_files(&mut self, scope: Scope) -> Result<bool> {
+        let branch = self.channel.branch().get();
         self.await_wal();
+        self.skeleton.lineage.iter_mut().for_each(|it| it.follow(branch));
         let (register, log_block) = (&*self.register, self.chunks.last());
         let occasion = Occasion::Running { scope, register, log_block };
         self.head.skeleton = self.skeleton.save(&mut self.blocks, occasion)?;
