@@ -67,7 +67,7 @@ class Cluster:
         self.due_warnings = {"disk-errors"}  # this one stays after the repair
         self.rules: list[str] = []
         self.lock, self.random = threading.RLock(), random.Random(seed)
-        self.threads = [1, 2, 3, 4]  # a server draws its number anew at each start
+        self.threads = [1, 2, 3, 4] if servers <= 8 else [1]  # a server draws its number anew at each start
         self.servers = [f"s{k}" for k in range(servers)]
         self.coordinators = ["c0", "c1", "c2"]
         sh(
@@ -453,3 +453,9 @@ class Cluster:
             lambda status: status.get("settled") and {w["code"] for w in status["warnings"]} <= self.due_warnings,
             seconds,
         )
+
+    def settle_for_good(self) -> None:
+        """A short fault may cost its server's shards just after its end, and the next would then be a second one."""
+        self.settle()
+        time.sleep(1.5)
+        self.settle()

@@ -224,7 +224,7 @@ class Family:
                 for _ in range(3):
                     with suppress(Skip):
                         EPISODES[stage.one_of(*FAULTS)].play(stage)
-                    self.cluster.settle()
+                    self.cluster.settle_for_good()
             finally:
                 over.set()
             task.result()

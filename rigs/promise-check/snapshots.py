@@ -110,7 +110,7 @@ def snapshots(stage: Stage) -> None:
             time.sleep(stage.random.uniform(0, 2))
             for _ in range(2):
                 EPISODES[stage.one_of(*FAULTS)].play(stage)
-                stage.cluster.settle()
+                stage.cluster.settle_for_good()
         finally:
             over.set()
             task.result()
