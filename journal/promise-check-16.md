@@ -16,10 +16,10 @@ The rounds could not have found it, as they finish each shrink and grow the volu
 | 3 | half are killed as soon as the size drops | 86 | 842,034 | 34 | **4310, three times** |
 | 4 | the same, but finished before each way back | 91 | 1,235,866 | 55 | held |
 
-Together they had 347 rollbacks, 235 promotions, 267 imported chains of backups and 687 commands that were cut short.
+Together they had 267 imported chains of backups, and 687 commands that were cut short. Their other counts include steps that did not apply.
 Seed 3 also had a false alarm. The model did not know that a killed round may have handed on its count of promotions, and now finishes such a round.
 
-A separate script killed 19 rounds of up to 5,000 blocks, between writes, discards, resizes and rollbacks. Each of the 12 rounds that ended gave the source's blocks.
+A separate script killed 18 rounds of up to 5,000 blocks, between writes, discards, resizes and rollbacks. Each of the 13 rounds that ended gave the source's blocks.
 
 ## The rounds
 
