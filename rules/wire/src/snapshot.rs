@@ -175,6 +175,8 @@ pub enum CutStep {
     Cut(u64),
     /// End that hold.
     Release(u64),
+    /// Where that hold has lasted, let it last as long again. It gets no rows. Since version 8.
+    Prolong(u64),
 }
 
 /// How far a shard has come with the snapshots that are being taken.

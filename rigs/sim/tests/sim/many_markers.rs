@@ -4,7 +4,7 @@ use onecopy_protocol::settings::ServerSettings;
 use onecopy_sim::{Config, Done, Sim, Verdict, ms};
 use onecopy_wire::inspect::{Answer, Query};
 use onecopy_wire::session::Placement;
-use onecopy_wire::snapshot::{CutStep, Snapshot};
+use onecopy_wire::snapshot::{CutState, CutStep, Snapshot};
 use onecopy_wire::{BlockAddr, ShardId, Version, VolumeId};
 
 use crate::script::*;
@@ -81,4 +81,25 @@ fn a_write_does_not_wait_for_the_tool_and_follows_the_marker_that_was_owed() -> 
         }
         sim.finish()
     })
+}
+
+#[test]
+fn a_hold_lasts_while_it_is_prolonged_and_not_once_it_has_run_out() -> Verdict {
+    for (gaps, outcome) in [([150, 150], CutState::Ordered), ([201, 10], CutState::Ready)] {
+        let mut sim = Sim::healthy(Config { volume_blocks: Snapshot::MAX_BLOCKS, ..config() })?;
+        let ids = sim.begin_snapshots(&[VolumeId(1)])?;
+        sim.run_for(ms(500))?;
+        let ask = |sim: &mut Sim, step| match sim.ask(0, &Query::Cut(ids.clone(), step)) {
+            Some(Answer::Cuts(rows)) => rows.first().map(|it| it.2),
+            other => panic!("{other:?}"),
+        };
+        assert_eq!(ask(&mut sim, CutStep::Hold(7)), Some(CutState::Held));
+        for gap in gaps {
+            sim.run_for(ms(gap))?;
+            assert_eq!(ask(&mut sim, CutStep::Prolong(7)), None);
+        }
+        sim.run_for(ms(100))?;
+        assert_eq!(ask(&mut sim, CutStep::Cut(7)), Some(outcome));
+    }
+    Ok(())
 }

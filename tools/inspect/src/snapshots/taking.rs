@@ -22,6 +22,10 @@ use crate::parallel;
 const ABANDONED_AFTER: Duration = Duration::from_secs(3);
 /// From this version on, every coordinator begins and names a group in one order.
 const GROUPS: ClusterVersion = ClusterVersion(8);
+/// From this version on, a server prolongs a hold.
+const PROLONGS: ClusterVersion = ClusterVersion(8);
+/// A tool counts as distant once so many answers in a row were late, and not for one pause of a host.
+const LATE_ANSWERS: usize = 3;
 
 impl Snapshots {
     /// Takes a snapshot of each volume under the name beside it, all of one moment. No volume may
@@ -104,15 +108,34 @@ impl Snapshots {
         let named = as_named(&map, begun)?;
         let hold = longest_hold(&map.volumes, begun.iter().map(|it| it.0.id));
         self.dial_primaries(&map, &mut links);
+        let (mut late, mut unanswered) = (Vec::<Duration>::new(), 0);
         loop {
-            let asked = Instant::now();
-            let rows = ask_all(&mut links, &Query::Cut(ids.clone(), cutting.step()));
-            let round_trip = asked.elapsed();
+            let (asked, step) = (Instant::now(), cutting.step());
+            send_all(&mut links, &Query::Cut(ids.clone(), step));
+            (0..std::mem::take(&mut unanswered)).for_each(|_| _ = receive_all(&mut links));
+            if let (CutStep::Hold(attempt), Some(&distance)) = (step, late.iter().min()) {
+                // Nothing waits for these, so the hold ends as soon as ever if this process dies.
+                while let Some(left) = distance.checked_sub(asked.elapsed()) {
+                    thread::sleep(left.min(hold / 4));
+                    send_all(&mut links, &Query::Cut(ids.clone(), CutStep::Prolong(attempt)));
+                    unanswered += 1;
+                }
+            }
+            let (rows, round_trip) = (receive_all(&mut links), asked.elapsed());
+            if step == CutStep::Look {
+                let can_prolong = map.version >= PROLONGS;
+                match can_prolong && round_trip >= hold * 3 / 4 {
+                    true => late.push(round_trip),
+                    false => late.clear(),
+                }
+            }
+            let would_run_out = match late.len() {
+                0 => round_trip >= hold,
+                count => count < LATE_ANSWERS,
+            };
             match cutting.on_answers(&map.shards, &rows, random::number()) {
                 // A hold would stop the writers, and run out before the cut arrives.
-                Progress::Next
-                    if matches!(cutting.step(), CutStep::Hold(_)) && round_trip >= hold =>
-                {
+                Progress::Next if matches!(cutting.step(), CutStep::Hold(_)) && would_run_out => {
                     if Instant::now() >= give_up {
                         return Err(SnapshotError::TooFar(round_trip, hold));
                     }
@@ -161,10 +184,14 @@ fn as_named(map: &ClusterMap, begun: &[(VolumeRef, VolumeId)]) -> Result<Vec<Sna
     begun.iter().map(named).collect()
 }
 
-/// Sends to all before it waits for any. A link that fails is dropped.
-fn ask_all(links: &mut BTreeMap<ServerId, ServerClient>, query: &Query) -> Vec<CutRow> {
-    let mut rows = Vec::new();
+/// A link that fails is dropped.
+fn send_all(links: &mut BTreeMap<ServerId, ServerClient>, query: &Query) {
     links.retain(|_, link| link.send(query).is_ok());
+}
+
+/// The answers to each link's oldest open query. A link that fails is dropped.
+fn receive_all(links: &mut BTreeMap<ServerId, ServerClient>) -> Vec<CutRow> {
+    let mut rows = Vec::new();
     links.retain(|_, link| match link.receive() {
         Ok(Answer::Cuts(more)) => {
             rows.extend(more);

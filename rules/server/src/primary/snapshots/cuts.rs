@@ -81,6 +81,12 @@ impl Primary {
     pub fn cut(&mut self, cx: &mut Cx<'_>, group: &mut Group, step: CutStep) -> Option<CutState> {
         let held = match step {
             CutStep::Cut(attempt) | CutStep::Release(attempt) => self.release(cx, attempt),
+            CutStep::Prolong(attempt) => {
+                let holds = self.snapshots.holds.iter_mut();
+                let lasting = holds.filter(|it| it.attempt == attempt && cx.now < it.until);
+                lasting.for_each(|it| it.until = cx.now + group.hold);
+                return None;
+            }
             CutStep::Look | CutStep::Hold(_) => None,
         };
         let members = group.members.as_deref().filter(|_| self.log.is_open())?;
