@@ -18,3 +18,5 @@
 **Tests.** `backups/replicate_fails_between_distant_sites.py` in both forms, and the simulator's `a_hold_lasts_while_it_is_prolonged_and_not_once_it_has_run_out`.
 
 **Cost.** One new step, in version 8. A round from afar holds the source's writes for a round trip, and takes two more round trips to learn its distance.
+
+**What is left.** `snapshot create` succeeded from 220 and 300 ms, with one hold each. From 350 ms it failed and blamed a primary, without a hold. By reading, its dial takes three round trips and may last 1 s.
