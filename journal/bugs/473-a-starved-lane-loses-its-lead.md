@@ -33,3 +33,18 @@ The simulator holds a woken process's packets for up to 200 ms more, so it overs
 
 Nothing was changed. Such a server is as good as frozen for its callers. Giving one that has often been late more than 750 ms would slow every real failover on those hosts, and was not built.
 `servers_whose_hosts_withhold_half_of_their_time_keep_their_shards` is expected to fail.
+
+## A lane that is starved itself waits longer: tried, and left out
+
+A lane that had stalled twice in 10 s gave a silent partner 2 s by the clock, in place of 750 ms of its own running. A sound lane judged as before.
+Longer patience in its own running time is no option: a server that runs for a quarter of the time would then hold calls for over 5 s beside a frozen partner.
+
+In the simulator, three servers each paused for half of 50 s. The map changed this often, for six seeds:
+
+| | changes | the longest call |
+|---|---|--:|
+| as it is | 8, 2, 4, 5, 3, 3 | 2.2 s |
+| with that rule | 2, 2, 3, 5, 0, 0 | 2.2 s |
+
+The rest came in the first two seconds, before any lane had stalled twice, or from links that were by then too late for a lease. To excuse those too would keep a link that is really that late.
+So the rule halves the changes, ends neither test's failure, and adds a time constant that slows real failovers on a noisy host.
