@@ -6,7 +6,7 @@ An entry describes the code of its day, and a later one may replace it. The [man
 Start with [the witness](leaderless-witness.md), [the replacement policy](replacement-policy.md), [the health model](one-health-model.md) and [why datagrams lost](datagrams.md).
 
 [bugs/](bugs) has an entry for each bug, under its number. "Case N" is the script that staged bug N, and those of open bugs are in `tests/cases`.
-The [last promise check](promise-check-16.md) has a verdict on each promise.
+The [last promise check](promise-check-16.md) covered the core and the commands. [The one before](promise-check-15.md) has a verdict on each promise.
 The earlier ones are [1](promise-check-1.md), [2](promise-check-2.md), [3](promise-check-3.md), [4](promise-check-4.md), [5](promise-check-5.md), [6](promise-check-6.md), [7](promise-check-7.md), [8](promise-check-8.md), [9](promise-check-9.md), [10](promise-check-10.md), [11](promise-check-11.md), [12](promise-check-12.md), [13](promise-check-13.md), [14](promise-check-14.md).
 
 ## What is cached, and where
