@@ -35,7 +35,7 @@ ended = len(log_lines(pg, "checkpoint complete"))
 pg.do(every("insert into old.t%s values (4)"))
 
 dropper = Session(pg.port)
-hold_up(dropper("select pg_backend_pid()"), "truncate", after=1)
+tracer = hold_up(dropper("select pg_backend_pid()"), "truncate", after=1)
 threading.Thread(target=PQ.PQexec, args=(dropper.link, b"drop schema old cascade"), daemon=True).start()
 await_call("truncate", after=1)
 print(sum(os.path.getsize(it) > 0 for it in files), "tables were yet to be freed")
@@ -44,6 +44,11 @@ if len(log_lines(pg, "checkpoint complete")) > ended:
 spawn("hurry", "psql", "-p", pg.port, "-c", "select pg_logical_emit_message(true, '', repeat('w', 100 << 20))", **nobody())
 if not within(40, lambda: len(log_lines(pg, "checkpoint complete")) > ended):
     print("the checkpoint waits for the drop")
+# A killed process lasts as long as its tracer holds it.
+os.kill(pg.postmaster(), signal.SIGSTOP)
+for pid in pg.child(""):
+    os.kill(pid, signal.SIGKILL)
+stop(tracer, how=signal.SIGKILL)
 crash(pg)
 if not pg.control("start"):
     shutil.rmtree("pg")
