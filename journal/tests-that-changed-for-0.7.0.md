@@ -116,3 +116,38 @@ A reader who wrote none of these judged them by reading. Another read the mends 
 | `mirrors_that_lost_different_pages…` cleared a suspect disk | Weaker | Strict again, with the fix of 4120 |
 
 Case 4103's set-up answers `rebuild`'s new question, the test of a cluster's default lanes expects the new numbers, and `a_lost_block_that_has_moved…` expects 3511's words for a block whose holder is down. The last is as strict by its reader, and nobody else read the other two.
+
+## The last changes, from fced1ec4 to 70d4b626
+
+Another independent reading, with the runs that are named. No PostgreSQL with the old bugs was at hand, so its verdicts come from reading.
+
+| weaker | what it no longer shows |
+|---|---|
+| `timelines::a_standby_that_has_not_gone_back…` | That a standby of an undone history avoids the rollback's timeline. It now demands that both take 2, as that fix was undone. No case is expected to fail for this form of 4106. |
+| `pg_new_timelines_segment_changes_under_replay.py delete` | A deletion before the agent has stored the file. The agent then ends, so the set-up avoids a real failure that no case shows. One try to stage it failed. |
+| Set-ups that wait for a detach or a rollback after a crash | That the holder is ousted after 3 s of silence. They allowed 10 or 20 s, and now a minute. That was never their verdict. |
+| The records of formats | A change of bytes inside `serialize_shared`, as its attribute and `Arc` are passed over. |
+
+The fix of 4333 has cases only in `slow.txt`, and no test of the map's rules, so CI would not miss it.
+
+**A minute in place of seconds.** None of these bugs heals in that time. A new bug that only delays by less than a minute would pass, as it would where `pg_ctl` has lost its `-t15`.
+
+| scripts, without `pg_` | why the bug lasts |
+|---|---|
+| `crash_after_promotion_archives…`, `crash_in_the_first_start…`, `import_after_a_rollback…` | The archive refuses that name at every try, and the file is not one that later ones may pass. |
+| `host_lost_in_promotion_spoils…`, `promotion_in_an_outage…`, `read_only_parent…`, `mounted_temporary_directory…`, `standby_is_refused_without_a_header`, `standby_lost_at_a_new_timeline_never_starts`, `standby_stays_down…` | PostgreSQL has ended, and nothing starts it during the wait. |
+| `start_deletes_wal…`, `standby_shows_a_new_timelines…`, `new_timelines_segment…` | No primary or archive is left to bring the WAL. |
+| `standby_is_refused_at_a_gap`, `standbys_stray_history…` | Each retry meets the same gap or history. |
+| `slot_stays_broken…` | Only a restart mended it. |
+| `standby_of_a_restored_instance…` | It has promoted itself. |
+| The others | The wait is in the set-up, or comes before a verdict of its own. |
+
+**As strict.**
+
+- `pg_prepared_before_a_switch…` is stricter, as any error in its log now fails it.
+- `pg_drop_table…` holds its backend with 1,999 of 2,000 tables left, and the checkpoint ends meanwhile. `pg_skeleton_passes…` only shares that code.
+- The two cases of 4242 roll their standbys back, as only those still pass numbers. `pg_stand_in_history…` still reaches timeline 3, but does not demand it.
+- `Instance::comes_up` and the tests with cores of their own or a later start keep their limits. A recovery no longer has connections beside it.
+
+**On tmpfs.** 18 of 18 runs still fail on 0.6.0 by their own verdicts, once each: 2302, 2303, 2309, 2310, 2313, 2401 `freeze`, both of 2402, 2403, 2406, both of 2411, 2601, 2604, 3106, 3403, 3509 and 3510.
+They were chosen for their kills, pauses and races. Those of 2401 to 2406 and 2604 ran as first written, which differs by one `--yes`. Cases below 2101 were not tried against their releases.
