@@ -67,7 +67,7 @@ enum Command {
     Server(Process),
     /// Run one coordinator, until SIGINT or SIGTERM
     Coordinator(Process),
-    /// Make, list, resize and delete volumes
+    /// Make, resize, clone, back up, replicate and delete volumes
     #[command(subcommand)]
     Volume(volume::Command),
     /// Take, list and delete snapshots, and roll a volume back to one

@@ -30,6 +30,17 @@ fn standby(site: &Site, is_on_volume: bool) -> Instance {
     Instance::start(site, SECOND)
 }
 
+/// The standby would otherwise fetch a rollback's history.
+fn leave_primary(site: &Site) {
+    ok(&mut site.psql(
+        SECOND,
+        "db",
+        "ALTER SYSTEM RESET primary_conninfo; SELECT pg_reload_conf()",
+    ));
+    let receivers = "SELECT count(*) FROM pg_stat_replication";
+    eventually("it has stopped following", || site.sql(receivers) == "0");
+}
+
 fn promote(site: &Site) -> String {
     assert_eq!(ok(&mut site.psql(SECOND, "db", "SELECT pg_promote()")), "t");
     ok(&mut site.psql(SECOND, "db", TIMELINE))
@@ -106,14 +117,7 @@ fn a_standby_that_has_not_gone_back_passes_no_number_and_its_own_standby_follows
     site.sh(&format!("pg_basebackup -p {SECOND} -cfast -N -R -D data-{THIRD}"));
     site.set(THIRD, "shared_preload_libraries = ''");
     let _follower = Instance::start(&site, THIRD);
-    // It would otherwise fetch the rollback's history.
-    ok(&mut site.psql(
-        SECOND,
-        "db",
-        "ALTER SYSTEM RESET primary_conninfo; SELECT pg_reload_conf()",
-    ));
-    let receivers = "SELECT count(*) FROM pg_stat_replication";
-    eventually("it has stopped following", || site.sql(receivers) == "0");
+    leave_primary(&site);
     let _postgres = roll_back(&site, postgres);
     assert_eq!(site.sql(TIMELINE), "2");
 
@@ -122,4 +126,17 @@ fn a_standby_that_has_not_gone_back_passes_no_number_and_its_own_standby_follows
     ok(&mut site.psql(SECOND, "db", "INSERT INTO undone DEFAULT VALUES"));
     let rows = || ok(&mut site.psql(THIRD, "db", "SELECT count(*) FROM undone"));
     eventually("its standby has the row", || rows() == "1");
+}
+
+/// Known issue 4106.
+#[test]
+#[ignore = "needs PostgreSQL"]
+#[should_panic = "both have begun timeline 2"]
+fn a_standby_of_the_undone_history_takes_another_number_than_the_rollback() {
+    let (site, postgres) = primary();
+    let _standby = standby(&site, true);
+    leave_primary(&site);
+    let _postgres = roll_back(&site, postgres);
+    let timeline = site.sql(TIMELINE);
+    assert_ne!(promote(&site), timeline, "both have begun timeline {timeline}");
 }

@@ -4,7 +4,7 @@ use onecopy_map_rules::RewriteStep::{Begin, GiveUp, Grow, Open, Receive, Turn};
 use onecopy_map_rules::restore::{Findings, rebuild};
 use onecopy_map_rules::{
     Action, CloseFor, MapState, Order, Refusal, RewriteEdit, RewriteStep, Seen, SnapshotEdit,
-    VolumeEdit, VolumeRef, initial_map,
+    VolumeEdit, VolumeRef, awaits_older_tool, initial_map,
 };
 use onecopy_protocol::guard::Guard;
 use onecopy_wire::attachment::Attachment;
@@ -325,6 +325,20 @@ fn a_finalize_takes_a_replica_from_its_service_of_version_7_and_from_no_later_on
     it.close(CloseFor::Rounds(pairing(0))).unwrap();
     it.order(Action::Finalize(ClusterVersion(8))).unwrap();
     assert_eq!(it.volumes().closure(VOLUME), Some(before));
+}
+
+#[test]
+fn the_finalize_waits_while_a_service_of_version_7_is_yet_to_attach() {
+    let (mut it, next) = (replica_of_version_7(), NodeId(TOOL.0 + 1));
+    assert!(!awaits_older_tool(it.volumes(), VOLUME));
+    let edit = RewriteEdit::Follow(pairing(0), None);
+    it.order(Action::Rewrite { volume: volume(), node: next, edit }).unwrap();
+    let finalize = || Action::Finalize(ClusterVersion(8));
+    assert!(awaits_older_tool(it.volumes(), VOLUME));
+    assert_eq!(it.order(finalize()).err(), Some(Refusal::OlderRoundBegun("v".into())));
+    it.attach(next).unwrap();
+    it.order(finalize()).unwrap();
+    assert!(!awaits_older_tool(it.volumes(), VOLUME));
 }
 
 #[test]

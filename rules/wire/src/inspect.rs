@@ -72,7 +72,7 @@ pub enum Query {
     },
     /// Whatever bytes the disk has of a block in a shard, even those that no read may return. Only
     /// an administrator may ask. If a write has replaced the given version, and that is still kept, it
-    /// is read instead. Since version 8, [`Version::INHERITED`] asks for what a clone inherits there.
+    /// is read instead. From version 8 on, [`Version::INHERITED`] asks for what a clone inherits there.
     /// Answered by [`Answer::Kept`].
     Kept(ShardId, BlockAddr, Version),
     /// When another server was last heard from. Answered by [`Answer::LastHeard`].

@@ -275,7 +275,7 @@ pub struct Volumes {
     /// For each of them that was made from a snapshot.
     #[serde(default)]
     pub clones: Since<7, BTreeMap<VolumeId, Cloned>>,
-    /// No part of its value.
+    /// An index, which is no part of its value and is never sent. Since version 8.
     #[serde(skip)]
     pub owners: Owners,
 }

@@ -107,7 +107,7 @@ struct CopyArgs {
     /// counts only if 0.6.0 or earlier ran that last, and `rebuild` asks for it
     // `no` keeps logical slots and subscriptions. It is unset, as a wrong `no` makes a subscriber
     // skip commits. See journal/bugs/4103-a-rebuild-after-an-upgrade-costs-the-slots.md.
-    #[arg(long, value_name = "yes|no", value_parser = BoolishValueParser::new())]
+    #[arg(long, value_name = "yes|no", hide_possible_values = true, value_parser = BoolishValueParser::new())]
     gone_back: Option<bool>,
 }
 
