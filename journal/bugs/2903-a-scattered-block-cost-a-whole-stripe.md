@@ -38,4 +38,13 @@ Another test there holds the index to a plain map. `only_a_block_that_hides_one_
 | `empty` | 92 | 46 | 80 |
 | 300 snapshots on two tiers | 207 | 38 | 85 |
 
-**Cost.** The manual has new rows for a scattered block, a snapshot and a shard. A block's first write moves up to 29 bytes for each scattered block of its region, where it moved 12 for each stripe.
+The manual's rows come from a server's anonymous memory, in steps, once each.
+
+| step | bytes for each |
+|---|---|
+| three times 150,000 blocks, 16 apart | 84, 49 and 42. The first also begins most regions' lists, which the row for shards covers |
+| the same with 100,000, all on flash | 126, 105 and 84, with the index |
+| three times 50 snapshots, in 4,096 shards | 77, 54 and 51 for a marker |
+| 4,096 shards against 256, with eight blocks in each | 38,000 for a shard |
+
+**Cost.** The manual has new rows for a scattered block, a snapshot, a shard and a block on flash. A block's first write moves up to 29 bytes for each scattered block of its region, where it moved 12 for each stripe.

@@ -19,3 +19,5 @@ It is only a hint: each id is checked against the index itself. A primary adds t
 **Tests.** `one_keep_is_found_among_thousands_of_snapshots_that_have_its_neighbours`, and that script. In one run all four exports ended, no shard changed its members, and the longest call took 0.1 s.
 
 **Cost.** Nine bytes for each stripe, also of plain volumes and of discards, and one more binary search in a block's first write and in its replay.
+`store_bench index` with 100 million dense blocks has 22.9 resident bytes for each, where it had 22.4, so the manual now allows 23. A replay of 40 million took 9% more samples of `perf`.
+Opening 30 million took 4.5, 6.2 and 6.4 s, against 4.7, 5.7 and 5.9. With 100 million on two crowded cores it took 38 s against 22, once each and beside other loads.

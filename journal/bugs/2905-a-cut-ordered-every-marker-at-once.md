@@ -25,6 +25,14 @@ A shard knows roughly in which regions an id lies, so a drop skips the rest. A t
 | 4,096 markers for each question, with no regard to commits | Built first. No turn was long, but the tool asked again at once, and every shard still changed its members in two runs of two |
 
 **Tests.** The simulator's `many_markers`, and a quarter of its seeds order one marker at a time. `a_marker_is_sought_in_few_regions_and_an_id_that_the_shard_lacks_in_none` has the drop.
-The two scripts are `limits/a_snapshot_of_64_volumes_hangs_every_lane.py` and `snapshots/many_snapshots_on_two_tiers_stall_every_server.py`. In the second the longest write took 0.2 s.
+The two scripts are `limits/a_snapshot_of_64_volumes_hangs_every_lane.py` and `snapshots/many_snapshots_on_two_tiers_stall_every_server.py`.
+
+**Measured** on the debug build. No shard changed its members in any of these.
+
+| case | the command | another volume's longest call |
+|---|---|---|
+| 3,072 shards | 1.8 s | 0.2 s |
+| 6,144 shards | 8.6 s | 1.2 s |
+| 1,024 volumes on two tiers | | 0.2 s |
 
 **Cost.** Such a command takes seconds. A failover or a hand-over in that time makes it try again.

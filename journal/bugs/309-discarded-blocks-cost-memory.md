@@ -12,6 +12,8 @@ That test goes by the index's own count. `rounds_of_scattered_writes_and_discard
 It takes minutes, so it runs only with `--ignored`. The server grew by 14 MiB, and by 112 without the fix, in one run each on a busy host. With writes that went to its RAM, in batches of 256, it grew by 19.8 MiB.
 Both are more than the index counts, about 44 bytes a discard by an estimate from the first, and the rest was not traced.
 
+Since [2904](2904-an-old-clone-tried-every-snapshot.md) each such stripe takes nine bytes more, which is still within the first test's limit.
+
 **The cost has no bound but the volume's size**, so `discarded_blocks_take_no_memory` is expected to fail. Four things rest on that version.
 
 | what | if the version were simply forgotten |

@@ -137,6 +137,12 @@ impl Parts {
         }
     }
 
+    /// Those of any id.
+    pub fn all_regions(&self) -> RegionSet {
+        let of_large = if self.large.is_empty() { RegionSet::NONE } else { RegionSet::ALL };
+        self.small.iter().fold(of_large, |all, it| all | it.regions)
+    }
+
     /// Every id, with how many of its blocks have bytes.
     pub fn blocks(&self) -> impl Iterator<Item = (VolumeId, i64)> {
         let large = self.large.iter().map(|(&volume, it)| (volume, it.tally.blocks));

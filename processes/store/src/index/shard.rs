@@ -4,8 +4,9 @@
 //! is ever rehashed. A large volume is dropped by hiding it, and then leaves a region at a time.
 
 use std::collections::BTreeMap;
-use std::mem;
+use std::{iter, mem};
 
+use onecopy_server_rules::disk::RegionSet;
 use onecopy_wire::block::REGIONS;
 use onecopy_wire::{BlockAddr, Version, VolumeId};
 
@@ -187,15 +188,29 @@ impl ShardIndex {
         self.hidden.get(&volume).is_some_and(|it| it[region])
     }
 
-    /// `from`, and the start of each later region.
+    /// `from`, and the start of each later region, but for some that have only hidden stripes.
     fn starts(&self, from: Order) -> impl Iterator<Item = Order> + use<> {
-        (from.0..self.regions.len()).map(move |region| from.max((region, BlockAddr(0))))
+        let shown = if self.hidden.is_empty() { RegionSet::ALL } else { self.parts.all_regions() };
+        (from.0..self.regions.len())
+            .filter(move |&it| shown.has(it))
+            .map(move |region| from.max((region, BlockAddr(0))))
     }
 
     /// The stripes from the one at `from` to the end of its region.
     fn shown(&self, (region, from): Order) -> impl Iterator<Item = (BlockAddr, Stripe<'_>)> {
-        (self.regions.get(region).into_iter().flat_map(move |it| it.stripes(from)))
-            .filter(move |(first, _)| !self.is_hidden(region, first.volume()))
+        let stripes_from = move |from| self.regions.get(region).map(|it| it.stripes(from));
+        let mut stripes = stripes_from(from);
+        iter::from_fn(move || {
+            loop {
+                let (first, stripe) = stripes.as_mut()?.next()?;
+                if !self.is_hidden(region, first.volume()) {
+                    return Some((first, stripe));
+                }
+                // One by one, a compaction's step would pass all of a large volume.
+                let last = BlockAddr::new(first.volume(), BlockAddr::MAX_BLOCKS - 1);
+                stripes = stripes_from(BlockAddr(last.0.checked_add(1)?));
+            }
+        })
     }
 
     fn sums(&self, region: usize, volume: VolumeId) -> Sums {
