@@ -16,9 +16,12 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 115 | In an upgrade from 0.2.0, a disk had lost a write that its mirror never had, and the page in its place has the same CRC, in a store whose CRCs never repeat. [It is served](115-crcs-that-repeat.md#what-is-left), as 0.2.0 did. A mirror that [0.3.0 or 0.4.0 has salvaged](1071-a-newcomer-vouched-for-a-lone-page.md#a-salvaged-mirror-vouched-too) passes for one that never had it. | Stop 0.2.0 while it is healthy. |
 | 1050 | An SQLite program sets a trace inside a transaction, or just before it asks for the time. A write to a temporary full-text table or R*Tree then fails, and the process freezes for 3 s. It can then read [an old schema or old rows](1050-a-left-over-first-page.md#what-is-left-and-why-no-refusal-works). So can one whose SQLite has no profiler. | Set a trace as the database opens. |
 | 1201 | An old client of an exclusive NBD gateway is behind a relay. Or the gateway has lost its note, and the volume was deleted and made again. That client may [overwrite another host's blocks](1201-a-new-container-had-no-note.md#what-an-independent-test-found). | Use no relay. End a volume's clients before you delete it. |
+| 4370 | A gateway is stopped under its client, and another host writes with no attachment: through a shared gateway that had been paused, or the library. That client is [served again](4370-a-woken-shared-gateway-leaves-no-trace.md), and may undo those writes. | Stop every shared gateway before you start a default one. |
 | 127 | A mirror takes over, answers a read, and is lost before its term has begun. After `declare-lost --accept-data-loss`, [a write that it had dropped appears](127-a-merge-revives-dropped-writes.md). | Check the databases afterwards. |
 | 3603 | After an accepted loss, a clone may show the original's later blocks if an old `blocks` file was put back without its directory. | Put whole directories back, or check the clones afterwards. |
-| 4106 | Without a `restore_command`, a PostgreSQL copy in another cluster, or a standby on files, can begin a timeline that the original has used, as with stock PostgreSQL. So can any copy or rollback before the upgrade to version 8 is finalized. An archive of both then stops, and an old standby can confirm commits that it lacks. | Set that command, and make the standbys of an abandoned history anew. |
+| 4106 | Without a `restore_command`, a PostgreSQL copy in another cluster, or a promoted standby, can begin a timeline that the original has used, as with stock PostgreSQL. So can any copy or rollback before the upgrade to version 8 is finalized. An archive of both then stops, and an old standby can confirm commits that it lacks. | Set that command, and make the standbys of an abandoned history anew. |
+| 4350 | An instance that has gone back passes a timeline that `pg_receivewal` never streamed. A recovery from its files [ends before the new timeline](4350-a-passed-timeline-cut-a-recovery-short.md), with no error. | Copy the histories to its directory, or take a new base backup. |
+| 4356 | The `archive_command` replaces files, and there is no `restore_command`. A stand-in [replaces an abandoned timeline's history](4356-a-stand-in-replaces-a-history.md), and a recovery along that gives other rows. | Use a command that replaces no file. |
 | 4081 | On servers of 0.6.0, a write that was under way can land after a rollback. | Upgrade and finalize before a rollback. |
 | 4082 | A paused library of 0.6.0 can miss a rollback if its servers restart too, and then destroy later writes. | Stop or upgrade every older library before a rollback. |
 
@@ -40,14 +43,8 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 1117 | A PostgreSQL instance goes back to 0.4.0, whose first start is killed. This release then [takes its volume for damaged](1117-after-half-a-start-of-0.4.0.md). | Start it with 0.4.0 once more. |
 | 309 | A discarded block costs each copy about 30 to 45 bytes of memory until its volume is deleted, or from 3 bytes if its neighbours went with it, as [forgetting it is unsafe](309-discarded-blocks-cost-memory.md). | Allow for every block that was ever written. |
 | 893 | A disk with no byte free serves only reads, and its server cannot restart, on btrfs, or on XFS if it filled before the server noticed a `cp` of its store. | Free some space. |
-| 3303 | A server with thousands of shards in one lane may not resync when it is short of CPU. | Give it more lanes and cores. |
-| 3302 | After thousands of past writers, a resync begins again and again. | Keep programs connected. |
-| 2407 | No round of a replica succeeds if the command is 200 ms or more from the source. | Run it at the source's site. |
 | 3009 | Fifty replicas with a round every 10 s use up a cluster's ids in 37 days. | Give many replicas longer intervals. |
-| 2103, 3507 | A server exits, as it takes its dead predecessor for a copy, or two spoiled writes for a restored backup. | Have a supervisor start it again. |
-| 2902, 2909 | Discards after a snapshot, or a mirror's stalled disk, take a server past its bound on memory. | Leave a container room above the bound. |
 | 2903, 2906, 2307 | Scattered blocks, as snapshots and clones have, and empty snapshots cost far more memory than the manual says. | Allow 340 bytes for such a block, and with two tiers 0.6 MiB for a snapshot. |
-| 4043 | A running export or import fails at its end if all coordinators were replaced meanwhile. | Run it again. |
 
 ## Calls that wait over 5 s, or fail
 
@@ -65,12 +62,9 @@ No answer is wrong.
 | 2701 | A link that gains 100 ms makes calls time out, and no shard moves. | Stop or drain that server. |
 | 2203, 2314 | One write that cannot move stops its node's other writes for up to 30 s. | None. |
 | 3204 | After a partition heals, calls can fail as if a disk had lost writes. | Wait until `status` is settled before you accept any loss. |
-| 4000, 4003 | A server whose links are reset, or that wakes from a short pause, drops its sound partners. | Mend that server's fault, and its shards are served again. |
 | 2101, 2102, 2201, 2202 | A distant gatherer, a coordinator with a hung disk, or a process that takes no new connection keeps its role. | Stop that process. |
 | 3201, 3202, 3203 | Beside a half-dead coordinator, a restart or a change of another stops all calls, or sound servers are put out. | Mend or stop the sick one first. |
-| 2901 | Discards after a snapshot hold another volume's writes for 9 s. | Discard in small parts. |
 | 2905, 2904, 2306 | A snapshot of 64 volumes, the listing of an old clone, or hundreds of snapshots on two tiers hang every lane. | Take small groups, and keep few snapshots. |
-| 3301 | After 4,000 short-lived clients, a compaction can fail its server over. | Keep programs connected. |
 | 4002 | Each frozen node that waits to update a hot block holds the others for 0.1 s. | Update it from the threads of few nodes. |
 | 4020 | Hundreds of long trims hold their NBD connection's other requests. | Keep few in flight. |
 | 4021 | With hundreds of SQLite readers, statements wait 10 s, and a live writer can lose its lock. | Keep few transactions open at once. |
@@ -87,11 +81,8 @@ No answer is wrong.
 | 520 | With `--shared`, the NBD gateway drops unanswered writes that came before `NBD_CMD_DISC` if the client closes at once, as [they must not land late](520-nbd-at-the-end.md). | Wait for the answers, or for the gateway to close. |
 | 1078 | A server hands its shards over and stops, and its heir dies with no write made. `declare-lost` [calls them at risk](1078-a-false-risk-after-a-hand-over.md), though no write is lost. | Add `--accept-data-loss`. |
 | 402 | A retried write ends as "outcome unknown" if over 5,120 other programs have written to its shard meanwhile. | Keep programs connected. |
-| 2410 | A killed export's snapshot keeps its space. | Take and delete any snapshot of that volume. |
 | 2907 | An old snapshot's export, or a replica's empty round (3016), costs more with every other snapshot. | Keep few snapshots. |
-| 3104 | A restore without a dead server makes every snapshot doubtful. | Take new ones. |
-| 4046 | For a clone's undecided write, `recover` does not offer what the block inherited. | Do not give such a block `--zeros` unless it was empty. |
-| 3305, 3512 | `audit` reports damage after a plain crash, and a timeout can be called a refusal. | Try again. |
+| 3512 | `audit` reports damage after a plain crash, and a timeout can be called a refusal. | Try again. |
 
 ## Seen, but with no test yet
 
@@ -105,11 +96,13 @@ No answer is wrong.
   [2802](2802-revoked-txt-and-one-coordinators-word.md): a server that has missed a revocation in every way obeys that administrator. [4041](4041-a-drain-hid-copies-that-were-set-aside.md): a server that is down during its drain cannot say what it has set aside.
 - **[3602](3602-a-passing-read-fault-costs-a-snapshot-a-block.md).** A passing error of the only disk that has a block's bytes can still cost a snapshot that block. So can one of both disks during a replica's round, a rollback, a promotion or a shrink ([4240](4240-two-bad-sectors-stopped-a-replica.md)).
 - **310 also shows under 300 nodes** if the host withholds a quarter of its time or more. There `all_servers_restart_under_a_crowd.py` failed its set-up in 4 runs of 4, and in 1 of 1 before the fixes of 0.7.0. So it is an expected failure again. CI only demands that no answer is wrong and no process dies.
-- **A drain can free its copies beside a suspect disk.** On a starved host `callers_see_no_error_while_a_rotten_disk…` once failed so. The suspect server was put out, and the drained one erased its copies in the next three seconds, which left one sound copy. No block was seen lost. The cause is not traced.
 - **With only two cores for a whole cluster,** [calls wait 5 to 11 s](../chaos-on-too-few-cores.md) at a server of one lane while shards move. So they do in 0.6.0.
 - **After a pause of 12 s,** `snapshot create` and `volume delete` can still [blame a sound cluster](4150-a-paused-command-blamed-the-coordinators.md). Run them again.
 - **By reading,** a credential that may write any volume can raise the counter of another PostgreSQL instance's timelines.
 - **Under overload, once each:** the case of 893 could not read a full disk within 3 s, and a coordinator that was restarted in an upgrade did not vote within a minute.
-- **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It may be 3303.
+- **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It was not run again after the fix of 3303.
+- **By reading,** [4333](4333-an-older-service-overwrote-a-promoted-volume.md) is left if a second service of 0.6.0 takes over from a paused one, and for a paused `promote` of 0.6.0. A subscriber that was rolled back, and streams a little from a standby that lags, keeps its subscriptions.
+- **By reading,** an idle cluster of two servers still trusts a reset link (4000), and two wiped sectors of a canary still pass for a backup (3507). A long rollback or round fails at its end if all coordinators are replaced meanwhile. A heartbeat outgrows its frame past about 7,000 unsettled shards on one link.
+- **From 350 ms away,** `snapshot create` still fails, and blames a primary (2407).
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
 - **A server that had been lossy took its shards back,** and one node's calls [waited 3.2 s](../promise-check-15.md#what-failed). It did not recur in 24 further spells.
