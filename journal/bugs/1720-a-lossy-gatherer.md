@@ -1,11 +1,12 @@
-# 1720: A lossy gatherer slows all its group's writes
+# 1720: A lossy gatherer slowed all its group's writes
 
-**Open.** No answer is wrong, and no call was seen to fail or take 5 s.
+No answer was wrong, and no call was seen to fail or take 5 s.
 
 - **Found by.** The [promise check](../promise-check-14.md), with seed 1414009.
 - **How it showed.** A server lost a third of its packets, and was out after 0.9 s. Yet for as long as the loss lasted, the other servers' writes ended only in bursts. One took 3.0 s, against the goal of 2.5.
-- **Cause.** That server was the group's gatherer. A server adds a second way for its notes only while the first is silent, and drops it at the first answer. A lossy way stalls and answers in turn, so each stall is waited out anew.
-- **Test.** `witness::tests::a_gatherer_that_keeps_stalling…` is expected to fail. The promise check's `sick_gatherer` shows it in some runs.
+- **Cause.** That server was the group's gatherer. A server added a second way for its notes only while the first was silent, and dropped it at the first answer. A lossy way stalls and answers in turn, so each stall was waited out anew.
+- **Fix.** A gatherer that falls silent twice in 5 s while another way answers is [in doubt](2101-a-distant-gatherer.md), and so is one whose late answer another way has outrun. Writes' notes then take only the other way, so they are not doubled.
+- **Test.** `witness::tests::a_gatherer_that_keeps_stalling…`. The fix has not been timed under loss on real processes.
 
 ## A fix that was taken back
 
@@ -21,8 +22,3 @@ Commit 024ea861 had the two change places while only the second had a shard in s
 
 That confirms the cause. **But the fix rested on a wrong guess: that a server hears of every shard.** It hears only of its own, and among four servers those show whether the gatherer is in sync.
 On twelve, `tests/cases/load/gatherer_is_lost.py` failed, as the notes did not settle on two gatherers. In a large cluster a group lies mostly in one domain, so few members are the gatherer's partners.
-
-## What is left to try
-
-- The gatherer knows that it is out, so it could turn its members away until it is in sync again. They would then go through the second.
-- A member could send by both ways for some seconds after each silence. But that doubles the notes just when the coordinators' links are full, as in [1204](1204-late-notes-multiplied.md), so it needs a run at scale.

@@ -71,7 +71,9 @@ impl World {
     /// Between a server and its gatherer.
     pub fn pass_between(&mut self, from: Host, to: Process, input: Input) {
         if !self.network.is_cut(from, to.host) {
-            let delay = self.dice.around(self.config.network_delay);
+            let cards = self.machine(from).card.delay + self.machine(to.host).card.delay;
+            let delay =
+                self.dice.around(self.config.network_delay) + cards * u32::from(from != to.host);
             self.timeline.after(delay, Event::Input(to, input));
         }
     }
@@ -79,7 +81,9 @@ impl World {
     pub fn send_bundle(&mut self, host: Host, at: usize, (sent, parcels): (Time, Vec<Parcel>)) {
         if let Some(gatherer) = self.process(host).filter(|_| self.reaches_witness(host)) {
             let notes = Vec::from_iter(parcels.iter().map(|it| &it.arrival.note));
-            let delay = self.note_delay() + self.work_at(at, (host, NoteKind::Lease), &notes);
+            let delay = self.note_delay()
+                + self.machine(host).card.delay
+                + self.work_at(at, (host, NoteKind::Lease), &notes);
             self.timeline.after(delay, Event::Notes(at, Some((gatherer, sent)), parcels));
         }
     }
@@ -106,7 +110,9 @@ impl World {
         let caller = asker.bundle.map_or(from, |(gatherer, _)| gatherer);
         let is_open = self.has_majority() && !self.coordinators.is_barred(caller.host);
         let (giver, machine) = (self.witnesses.giver(at), &mut self.witnesses.0[at]);
-        if !is_open || !machine.hears() {
+        let is_cut =
+            matches!(machine.ailment, Some(Ailment::CutFrom(it)) if caller.host == it.into());
+        if !is_open || is_cut || !machine.hears() {
             return;
         }
         let view = View {
@@ -183,8 +189,9 @@ impl World {
             let answers = Vec::from_iter(own.filter_map(|(_, answer)| answer));
             if self.would_hear_map(to.host) {
                 let promises = Vec::from_iter(answers.iter().map(|it| &it.2));
-                let delay =
-                    self.note_delay() + self.work_at(at, (to.host, NoteKind::Lease), &promises);
+                let delay = self.note_delay()
+                    + self.machine(to.host).card.delay
+                    + self.work_at(at, (to.host, NoteKind::Lease), &promises);
                 let answers = Input::Gathered(Gathered::Answers(at, sent, answers));
                 self.timeline.after(delay, Event::Input(to, answers));
             }

@@ -10,7 +10,7 @@ use onecopy_map_rules::witness::{Flush, Positions, Taken, Witness, floor_of};
 use onecopy_wire::history::HistoryId;
 use onecopy_wire::map::ShardEntry;
 use onecopy_wire::notes::Giver;
-use onecopy_wire::{Time, Version};
+use onecopy_wire::{ServerId, Time, Version};
 
 use super::card;
 use super::gatherer::Answer;
@@ -38,10 +38,12 @@ pub enum Ailment {
     Deafness,
     /// Each of its flushes takes seconds.
     SlowDisk,
+    /// No note reaches it on this server's own connections.
+    CutFrom(ServerId),
 }
 
 impl Ailment {
-    /// Every one.
+    /// Every one that names no server.
     pub const ALL: [Self; 6] =
         [Self::PowerCut, Self::OldDisk, Self::EmptyDisk, Self::Lag, Self::Deafness, Self::SlowDisk];
 
@@ -114,7 +116,7 @@ impl Witnesses {
             Ailment::OldDisk => machine.disk = machine.disk_at_start.clone(),
             Ailment::EmptyDisk => machine.disk = Positions::default(),
             Ailment::Lag => machine.outdated_map = Some(map.clone()),
-            Ailment::PowerCut | Ailment::Deafness | Ailment::SlowDisk => {}
+            Ailment::PowerCut | Ailment::Deafness | Ailment::SlowDisk | Ailment::CutFrom(_) => {}
         }
         if ailment.stops() {
             machine.lose_power();

@@ -7,7 +7,7 @@ use onecopy_protocol::settings::Gathering;
 use onecopy_sim::Fault::*;
 use onecopy_sim::Host::{Coordinators, Server};
 use onecopy_sim::Promise::Progress;
-use onecopy_sim::{Config, Fault, Host, Load, Path, Sim, Verdict, ensure, ms};
+use onecopy_sim::{Ailment, Config, Fault, Host, Load, Path, Sim, Verdict, ensure, ms};
 use onecopy_wire::ServerId;
 use onecopy_wire::inspect::Duty;
 use onecopy_wire::version::ClusterVersion;
@@ -84,6 +84,31 @@ fn a_gatherer_that_is_cut_from_the_coordinators_costs_nobody_a_shard() -> Verdic
         sim.inject(&[Cut(GATHERER, Coordinators), Cut(Coordinators, GATHERER)])?;
         sim.run_without_failover(ms(4000))?;
         waits_at_most(&sim, ms(600))?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_gatherer_that_grows_distant_costs_no_member_its_lease() -> Verdict {
+    for_each_timing(5, |config| {
+        let mut sim = loaded(two_groups(config))?;
+        for step in 1..=200 {
+            sim.inject(&[Delay(GATHERER, (step * 2).min(210))])?;
+            let has_lapsed = sim.run_until(ms(100), |sim| !serves(sim, 2))?;
+            ensure(!has_lapsed, Progress, || format!("a member's lease lapsed at step {step}"))?;
+        }
+        sim.inject(&[Widen(GATHERER)])?;
+        sim.finish()
+    })
+}
+
+#[test]
+fn a_coordinators_slow_disk_hides_no_cut_from_another() -> Verdict {
+    for_each_timing(6, |config| {
+        let mut sim = loaded(if config.seed % 2 == 0 { two_groups(config) } else { config })?;
+        sim.inject(&[Afflict(1, Ailment::SlowDisk), Afflict(2, Ailment::CutFrom(ServerId(0)))])?;
+        sim.run_without_failover(ms(8000))?;
+        waits_at_most(&sim, ms(1500))?;
         sim.finish()
     })
 }

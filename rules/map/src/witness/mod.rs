@@ -8,7 +8,9 @@
 //!
 //! In a large cluster, or around a cut, the notes pass another server's [`Bundler`]. [`Groups`] says whose.
 
+mod backlog;
 mod bundler;
+mod doubts;
 mod groups;
 mod keeper;
 mod outbox;

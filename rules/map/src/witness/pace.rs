@@ -133,7 +133,11 @@ impl Pace {
         all.iter().take(self.majority()).map(|(_, it)| it.queue.trip).max().unwrap_or_default()
     }
 
-    pub fn majority(&self) -> usize {
+    pub fn voters(&self) -> usize {
+        self.voters
+    }
+
+    fn majority(&self) -> usize {
         self.voters / 2 + 1
     }
 

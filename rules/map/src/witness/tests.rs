@@ -358,7 +358,6 @@ fn a_server_adds_a_way_for_the_silent_coordinators_and_returns_to_the_first_that
 
 /// It is silent for half of each second, as a lossy link is.
 #[test]
-#[should_panic = "known issue 1720"]
 fn a_gatherer_that_keeps_stalling_is_not_relied_on_alone() {
     let mut paced = Paced::new();
     paced.1.set_ways(Time(ms(150)), groups_of(9, 64, &[]).ways());
@@ -366,7 +365,97 @@ fn a_gatherer_that_keeps_stalling_is_not_relied_on_alone() {
         ask(&mut paced, at * 100, |it| it.way != through(1) || at % 10 >= 5);
     }
     let ways = BTreeSet::from_iter(paced.write(5950).unwrap().to.iter().map(|it| it.way));
-    assert!(ways.contains(&through(63)), "known issue 1720: a write's note takes only {ways:?}");
+    assert!(ways.contains(&through(63)), "a write's note takes only {ways:?}");
+}
+
+/// Asks for a lease every 100 ms. An answer takes the `trip` of its time and target, or never comes.
+fn ask_until(paced: &mut Paced, end: u64, trip: impl Fn(u64, Target) -> Option<u64>) -> usize {
+    let (mut answers, mut sent) = (Vec::new(), 0);
+    for now in 200..end {
+        if now % 100 == 0 {
+            paced.1.review_ways(Time(ms(now)));
+            let asked = note(1, 0, ms(now));
+            for to in paced.1.pass_lease(asked.clone(), 0..3).into_iter().flat_map(|it| it.to) {
+                let answer = paced.0.answer(to.coordinator, &asked);
+                answers.extend(trip(now, to).map(|trip| (now + trip, to, answer)));
+                sent += usize::from(to.way != through(1));
+            }
+        }
+        for (_, to, answer) in answers.extract_if(.., |it| it.0 == now) {
+            paced.1.note_answer(Time(ms(now)), (to.way, to.kind), &answer);
+        }
+    }
+    sent
+}
+
+fn gathered() -> Paced {
+    let mut paced = Paced::new();
+    paced.1.set_ways(Time(ms(150)), groups_of(9, 64, &[]).ways());
+    paced
+}
+
+fn ways_of_a_write(paced: &mut Paced, now: u64) -> Vec<Way> {
+    let ways = BTreeSet::from_iter(paced.write(now).unwrap().to.iter().map(|it| it.way));
+    Vec::from_iter(ways)
+}
+
+#[test]
+fn a_gatherer_that_becomes_distant_is_left_until_it_is_near_again() {
+    let ways_at = |end, trip: &dyn Fn(u64) -> u64| {
+        let mut paced = gathered();
+        ask_until(&mut paced, end, |now, to| {
+            Some(if to.way == through(1) { trip(now) } else { 1 })
+        });
+        ways_of_a_write(&mut paced, end)
+    };
+    for far in [200, 400, 600, 840] {
+        let growing = |now: u64| 1 + far * now.min(10_000) / 10_000;
+        let sudden = |now| if (8000..30_000).contains(&now) { far } else { 1 };
+        for end in [11_000, 14_050, 29_000] {
+            assert_eq!(ways_at(end, &growing), [through(63)], "growing to {far} ms, at {end}");
+            assert_eq!(ways_at(end, &sudden), [through(63)], "{far} ms at once, at {end}");
+        }
+        assert_eq!(ways_at(37_000, &sudden), [through(1)]);
+    }
+}
+
+#[test]
+fn late_coordinators_cost_a_gatherer_nothing_and_get_few_probes() {
+    let mut paced = gathered();
+    let trip = |now: u64, to: Target| {
+        Some(1 + now.min(9000) / 30 / (1 + u64::from(to.way == Way::Direct)))
+    };
+    let by_other_ways = ask_until(&mut paced, 30_000, trip);
+    assert_eq!(ways_of_a_write(&mut paced, 30_000), [through(1)]);
+    assert!(by_other_ways < 40, "{by_other_ways}");
+}
+
+/// The first coordinator flushes nothing, and the second is cut off or not.
+#[test]
+fn a_coordinator_whose_disk_hangs_makes_no_majority_on_any_way() {
+    for (servers, is_cut) in [(36, true), (64, true), (36, false), (64, false)] {
+        let (mut paced, ways) = (Paced::new(), groups_of(9, servers, &[]).ways());
+        paced.1.set_ways(Time(ms(150)), ways.clone());
+        let mut last = Vec::new();
+        for now in (200..3000).step_by(100) {
+            paced.1.review_ways(Time(ms(now)));
+            let asked = note(1, 7, ms(now));
+            last = paced.1.pass_lease(asked.clone(), 0..3).unwrap().to;
+            for &Target { coordinator, way, kind } in &last {
+                let answer = match (coordinator, kind) {
+                    (0, NoteKind::Lease) => {
+                        paced.0.take(0, &asked).map(|it| paced.0.promise(0, it))
+                    }
+                    (0, NoteKind::Write) => None,
+                    (1, _) if is_cut && way == ways[0] => None,
+                    _ => Some(paced.0.answer(coordinator, &asked)),
+                };
+                answer.inspect(|it| paced.1.note_answer(Time(ms(now + 1)), (way, kind), it));
+            }
+        }
+        let later = last.iter().filter(|it| it.way != ways[0]).map(|it| (it.coordinator, it.way));
+        assert_eq!(Vec::from_iter(later), Vec::from_iter(is_cut.then_some((1, ways[1]))));
+    }
 }
 
 #[test]
