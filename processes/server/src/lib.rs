@@ -14,6 +14,7 @@ mod error;
 mod floors;
 mod front;
 mod health_files;
+mod knocks;
 mod known_map;
 mod labels;
 mod lane;

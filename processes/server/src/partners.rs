@@ -15,6 +15,7 @@ use onecopy_wire::lanes::{LaneTable, Route, ServerLane};
 use onecopy_wire::map::Servers;
 use onecopy_wire::{LaneId, Member, ServerId, Time};
 
+use crate::knocks::Knocks;
 use crate::network::Remote;
 
 /// The pause before a dial doubles between these. The longest is short, as a partner that returns
@@ -64,11 +65,19 @@ pub struct Partners {
     /// They say so themselves when they return, and are dialled only then.
     absent: BTreeSet<ServerId>,
     by_id: BTreeMap<ServerLane, Partner>,
+    knocks: Knocks,
 }
 
 impl Partners {
     pub fn new(me: Member, lane: (LaneId, LaneTable), file: ClusterFile) -> Self {
-        Self { me, lane, file, absent: BTreeSet::new(), by_id: BTreeMap::new() }
+        Self {
+            me,
+            lane,
+            file,
+            absent: BTreeSet::new(),
+            by_id: BTreeMap::new(),
+            knocks: Knocks::default(),
+        }
     }
 
     pub fn learn_servers(&mut self, servers: &Servers) {
@@ -89,6 +98,7 @@ impl Partners {
 
     pub fn remove(&mut self, peer: ServerLane, links: &mut Links<Remote>) {
         self.hang_up(peer, links);
+        self.knocks.forget(peer.server);
         // The other end may have begun to count a moment earlier.
         let lasting = self.file.remirror_after / 2;
         match self.by_id.get_mut(&peer) {
@@ -111,6 +121,16 @@ impl Partners {
     pub fn unreached(&self, now: Time) -> BTreeSet<ServerId> {
         let down = self.by_id.iter().filter(|(_, it)| it.down_for(now) >= self.file.remirror_after);
         down.map(|(peer, _)| peer.server).collect()
+    }
+
+    pub fn knock(&mut self, server: ServerId) {
+        if let Ok(entry) = self.file.server(server) {
+            self.knocks.begin(server, entry.address.as_str());
+        }
+    }
+
+    pub fn is_closed(&self, server: ServerId) -> bool {
+        self.knocks.has_failed(server)
     }
 
     pub fn needs(&self, peer: ServerLane) -> bool {
@@ -142,6 +162,8 @@ impl Partners {
         if let Some(older) = self.open_link(peer) {
             links.close(older);
         }
+        // It may have another address now.
+        self.knocks.forget(peer.server);
         if let Some(partner) = self.by_id.get_mut(&peer) {
             let now = clock::now();
             partner.state = State::Up { link, since: now, heard: now };

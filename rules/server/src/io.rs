@@ -10,7 +10,7 @@ use onecopy_wire::map::{Proposal, Volumes};
 use onecopy_wire::notes::Note;
 use onecopy_wire::peer::PeerMessage;
 use onecopy_wire::session::ToNode;
-use onecopy_wire::{ShardId, Time, Version};
+use onecopy_wire::{ServerId, ShardId, Time, Version};
 
 use crate::disk::Disk;
 use crate::lane::siblings::LaneReport;
@@ -57,6 +57,10 @@ pub trait ServerNet: CopyObserver {
     fn last_idle(&self) -> Time;
     /// Closes a partner's link, which is then dialled again. No event of the old one may follow.
     fn close_peer(&mut self, peer: ServerLane);
+    /// Tries a new connection to a partner, again and again until one is taken.
+    fn knock(&mut self, server: ServerId);
+    /// Whether the last such try has failed.
+    fn is_closed(&self, server: ServerId) -> bool;
     /// Leaves a report for every other lane to take before its next tick, in place of the last.
     fn report(&mut self, report: Arc<LaneReport>);
     /// Tries once to get these to the coordinators, if they are still in `epoch`. The machine repeats

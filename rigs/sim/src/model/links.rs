@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use onecopy_map_rules::link::Proposals;
 use onecopy_protocol::copies::CopyEvent;
+use onecopy_protocol::health::LATE;
 use onecopy_server_rules::{ConnId, CopyObserver, LaneReport, ServerNet};
 use onecopy_wire::frame::{Caller, PartnerHello};
 use onecopy_wire::health::Report;
@@ -49,6 +50,8 @@ pub struct Links {
     foreign: BTreeMap<End, Time>,
     /// Since when the lane has had no idle moment.
     saturated: Option<Time>,
+    /// When it first found each partner's gate closed.
+    knocked: BTreeMap<ServerId, Time>,
 }
 
 impl Links {
@@ -249,6 +252,19 @@ impl ServerNet for ServerWires<'_> {
 
     fn epoch(&self) -> Epoch {
         self.world.machine(self.shared.host).epoch
+    }
+
+    fn knock(&mut self, server: ServerId) {
+        if self.world.network.has_closed_gate(server.into()) {
+            self.links.knocked.entry(server).or_insert(self.world.timeline.now());
+        } else {
+            self.links.knocked.remove(&server);
+        }
+    }
+
+    fn is_closed(&self, server: ServerId) -> bool {
+        self.links.knocked.get(&server).is_some_and(|&at| self.world.timeline.now() >= at + LATE)
+            && self.world.network.has_closed_gate(server.into())
     }
 
     fn coordinators_due(&self) -> Time {

@@ -125,6 +125,10 @@ impl Network {
         self.closed_gates.insert(host);
     }
 
+    pub fn has_closed_gate(&self, host: Host) -> bool {
+        self.closed_gates.contains(&host)
+    }
+
     pub fn detain(&mut self, host: Host) {
         self.detained.extend(self.ends_of(host).into_iter().map(End::far));
     }

@@ -244,3 +244,16 @@ fn a_server_whose_old_links_work_and_that_takes_no_new_connection_is_left() {
     };
     needs(Guard::UnreachedServerIsOut, Progress, || for_each_timing(TIMINGS, scenario));
 }
+
+/// It does not get the lead back either, however many nodes it hears.
+#[test]
+fn so_it_is_though_only_one_node_needs_a_new_connection() -> Verdict {
+    for_each_timing(TIMINGS, |config| {
+        let mut sim = busy(config, Load::default())?;
+        sim.inject(&[CloseGate(S0), HangUp(N0, S0)])?;
+        sim.run_for(ms(6000))?;
+        let leads = sim.run_until(ms(30_000), |sim| sim.in_sync()[0] == S0)?;
+        ensure(!leads, Progress, || "it leads behind a closed gate".into())?;
+        sim.finish()
+    })
+}

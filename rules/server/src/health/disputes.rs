@@ -85,6 +85,9 @@ impl Shards {
         let is_missed = may_accuse
             && cx.host.health.nodes_missing(peer).next().is_some()
             && self.is_led_from(cx, peer);
+        if is_missed && !has_failed {
+            cx.net.knock(peer.server);
+        }
         let is_unwell =
             lag > LAGGING || has_failed || shortfall.is_some() || narrow.is_some() || is_missed;
         let partner = (is_unwell || is_delayed).then(|| self.partner_in_sync(cx, peer)).flatten();
@@ -143,13 +146,15 @@ impl Shards {
 
 impl Cx<'_> {
     /// A node whose own link drops blocks misses every server, so only one that echoes them counts.
+    /// The nodes that the partner hears outvote them, unless it takes no connection from here either.
     fn count_missing(&self, peer: ServerLane) -> u32 {
         let health = &self.host.health;
         let echoes = |&node: &_| {
             health.observers.lag_of(node, &self.host.stalls).is_some_and(|lag| lag <= LAGGING)
         };
         let count = health.nodes_missing(peer).filter(echoes).count() as u32;
-        if count > self.host.partners.links[&peer].nodes_heard { count } else { 0 }
+        let is_outvoted = count <= self.host.partners.links[&peer].nodes_heard;
+        if is_outvoted && !self.net.is_closed(peer.server) { 0 } else { count }
     }
 
     fn lasting_shortfall(&mut self, peer: ServerLane) -> Option<Shortfall> {

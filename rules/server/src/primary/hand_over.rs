@@ -63,7 +63,9 @@ impl Primary {
                 || partner.is_filling(cx.now, cx.host.nodes.count()));
         let is_fit =
             partner.fit_to_lead && partner.health.may_lead(cx.now) && is_found && !is_early;
-        let is_wanted = (is_fit && self.should_partner_lead(cx, entry)
+        let is_wanted = (is_fit
+            && self.should_partner_lead(cx, entry)
+            && !cx.net.is_closed(self.log.partner())
             || cx.leaves_to(self.shard, self.log.partner()))
             && self.log.has_mirror(cx)
             && self.log.may_cache(cx.now);

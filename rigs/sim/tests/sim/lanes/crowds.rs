@@ -2,6 +2,7 @@
 
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Host, Load, Op, Sim, Verdict, ms};
+use onecopy_wire::ServerId;
 use onecopy_wire::session::Placement;
 
 use super::{N0, block_of, in_lanes};
@@ -108,9 +109,12 @@ fn one_node_that_finds_no_way_does_not_outvote_those_that_rest() -> Verdict {
     let mut sim = Sim::healthy(config)?;
     (1..3).try_for_each(|node| sim.write(node, block(node as u64), Placement::Keep).map(drop))?;
     sim.run_for(ms(5000))?;
-    sim.inject(&[CloseGate(S0), Cut(N0, S0)])?;
+    // The server takes new connections, and the only relay does not.
+    sim.inject(&[CloseGate(S1), Cut(N0, S0)])?;
     sim.call(0, BLOCK, Op::Read)?;
-    sim.run_without_failover(ms(4000))
+    sim.run_without_failover(ms(4000))?;
+    assert_eq!(sim.status(1).unwrap().unreached_partners, [ServerId(0)], "the node has complained");
+    Ok(())
 }
 
 /// The server has not seen them end, so each welcome waits for a roll call of the old connection.
