@@ -97,7 +97,7 @@ pub async fn answer(node: &Node, sender: Sender, request: Request) -> Result<Res
         Request::LastHeard(server, position) => {
             Response::LastHeard(signs_of_life::last_heard(node, server, position).await?)
         }
-        Request::Probe => Response::Probed(Fitness::of(node)),
+        Request::Probe => Response::Probed(Fitness::of(node, sender.id)),
         Request::Image => Response::Image(node.machine.store.image().clone().into()),
         Request::ConfirmedImage => {
             Response::Image(recovery::confirmed_image(node).await.map_err(rejected)?.into())

@@ -15,7 +15,7 @@ use crate::consensus::{LEADER_SILENCE, Raft};
 use crate::ledger::Ledger;
 use crate::node::{HUNG_DISK, Node, fatal};
 use crate::peers::Request;
-use crate::{Error, echoes, set_back};
+use crate::{Error, echoes, probes, set_back};
 
 const PAUSE: Duration = Duration::from_millis(20);
 /// How long a stopping leader waits for its heir. After that, the others hold an election.
@@ -168,6 +168,10 @@ pub async fn hush_without_majority(node: &Node, raft: &Raft, is_hushed: &AtomicB
 
 /// Asks the leader for the lead, for a server that reaches this coordinator and not that one.
 pub async fn ask_for_lead(node: &Node) -> Option<()> {
+    // It would only pass the lead on again.
+    if probes::is_closed(node) || echoes::is_unsteady(node) {
+        return None;
+    }
     let leader = node.raft().ok()?.metrics().borrow_watched().current_leader?;
     let mut leader = node.peers().into_iter().find(|it| it.entry.id == leader)?;
     leader.ask(Request::PassLead).await.ok()

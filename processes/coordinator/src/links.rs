@@ -319,13 +319,16 @@ impl Link<'_> {
         let judgement = {
             let ledger = node.machine.ledger.borrow();
             let mut judge = node.judge.lock();
-            judge.note_heard_by_majority(echoes::heard_by_majority(node));
+            judge.note_heard_by_majority(
+                echoes::heard_by_majority(node),
+                echoes::heard_steadily(node),
+            );
             let (now, map) = (node.uptime(), ledger.state.map());
             let judgement = judge.hear(now, report, map);
             judge.take_probes(now, report, map).into_iter().for_each(|it| node.runs.probe(it));
             judgement
         };
-        if report.disputes.iter().any(|it| it.is_delayed.0 || it.fell_silent.0 && !it.has_failed) {
+        if report.disputes.iter().any(|it| it.is_delayed.0 || it.fell_silent.0 || it.has_failed) {
             node.echoes.hurry();
         }
         self.send(ToLink::Judgement(judgement)).await

@@ -11,6 +11,7 @@ use futures_util::StreamExt;
 use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 use onecopy_protocol::guard::Guard;
+use onecopy_wire::BLOCK_SIZE;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
@@ -106,6 +107,8 @@ async fn shutdown_image(node: &Node, image: Image) {
     let voters = &image.snapshot.voters;
     let peers = node.peers().into_iter().filter(|peer| voters.contains(&peer.entry.id));
     let asked = peers.map(|mut peer| async move {
+        // The first to answer are chosen, so one whose link would drop the image must come last.
+        let _ = peer.ask::<String>(Request::Echo(" ".repeat(BLOCK_SIZE))).await;
         let permit: ShutdownPermit = peer.ask(Request::ShutdownPermit).await.ok()?;
         Some((peer, permit))
     });
@@ -131,9 +134,16 @@ pub async fn withdraw(peers: impl Iterator<Item = &mut Peer>) -> Option<Box<Shut
         let shutdown_image: Option<Box<ShutdownImage>> = peer.ask(Request::Withdraw).await.ok()?;
         Some((peer.entry.id, shutdown_image?))
     });
-    let held = BTreeMap::from_iter(join_all(asked).await.into_iter().flatten());
-    let is_vouched = |it: &ShutdownImage| {
-        it.keepers.iter().all(|id| held.get(id).is_some_and(|other| other.run == it.run))
-    };
-    held.values().find(|it| is_vouched(it)).cloned()
+    let mut answers = FuturesUnordered::from_iter(asked);
+    let mut held = BTreeMap::<u32, Box<ShutdownImage>>::new();
+    while let Some(answer) = answers.next().await {
+        held.extend(answer);
+        let is_vouched = |it: &ShutdownImage| {
+            it.keepers.iter().all(|id| held.get(id).is_some_and(|other| other.run == it.run))
+        };
+        if let Some(vouched) = held.values().find(|it| is_vouched(it)) {
+            return Some(vouched.clone());
+        }
+    }
+    None
 }

@@ -4,19 +4,15 @@
 //! three round trips, so on slow links each election would be called off before its end.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::time::Duration;
 
-use onecopy_auth::Credential;
-use onecopy_cluster::CoordinatorEntry;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use crate::host::Line;
 
 /// For a new leader's heartbeats and entries, and the requests of its campaign that are still under way.
 const SPARES: usize = 5;
-const PAUSE: Duration = Duration::from_millis(300);
 
 /// Those to one voter.
 #[derive(Default)]
@@ -65,14 +61,7 @@ impl Spares {
         self.lines.lock().clear();
     }
 
-    pub async fn refill(&self, credential: &Credential, to: &CoordinatorEntry) -> Infallible {
-        loop {
-            sleep(PAUSE).await;
-            if self.lines.lock().len() < SPARES
-                && let Ok(line) = Line::dial(credential, to).await
-            {
-                self.offer(line);
-            }
-        }
+    pub fn has_room(&self) -> bool {
+        self.lines.lock().len() < SPARES
     }
 }

@@ -127,7 +127,7 @@ pub async fn look_out(node: &Node) -> Infallible {
                 CoordinatorState::NoMajority | CoordinatorState::Recovering
             );
             if is_adrift || node.is_outdated.load(Relaxed) {
-                let _ = recovery::progress(node, &mut peer, &Progress::of(node)).await;
+                recovery::glance_at(node, &mut peer).await;
             }
             let _ = peer.introduce().await;
         }

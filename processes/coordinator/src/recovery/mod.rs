@@ -15,6 +15,9 @@
 //! - **The most advanced log of all**, with the highest vote of all, failing those. That takes an
 //!   answer from every coordinator.
 //!
+//! A half-dead peer may answer small requests, and so keep it waiting for a leader or for all. So it
+//! soon also tries its own three sources by themselves, with whichever peers are prompt.
+//!
 //! Each must descend from all that its disk shows to be committed. Otherwise the disk is of another
 //! history, or the others' were all set back. Only an operator knows which to keep, so it waits.
 //!
@@ -39,7 +42,7 @@ pub use self::progress::Progress;
 use self::progress::{are_founders, check_memories, check_set, was_handed_over};
 use self::resumption::Resumption;
 use crate::command::Command;
-use crate::consensus::Vote;
+use crate::consensus::{LEADER_SILENCE, Vote};
 use crate::floors::{self, Report};
 use crate::framed::Ended;
 use crate::image::Image;
@@ -56,6 +59,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const LONGEST_PAUSE: Duration = Duration::from_millis(200);
 /// A shorter wait is part of any start, and not worth a warning.
 const NORMAL_WAIT: Duration = Duration::from_secs(5);
+/// Time for the others to elect a leader and give it an image.
+const LEADERS_TURN: Duration = LEADER_SILENCE.saturating_add(Duration::from_millis(500));
 /// Time for running servers and nodes to dial, which shows that the cluster exists already.
 const FOUNDING_WAIT: Duration = Duration::from_millis(500);
 
@@ -76,48 +81,27 @@ pub async fn confirmed_image(node: &Node) -> Result<Image, String> {
 
 /// Waits for as long as it takes, and returns the image to start from.
 pub async fn recover(node: &Node) -> Image {
-    let voters = node.machine.ledger.borrow().voters.clone();
-    let (peers, outsiders) = node.peers().into_iter().partition(|it| voters.contains(&it.entry.id));
-    let started = Instant::now();
-    let mut recovery = Recovery {
-        node,
-        peers,
-        outsiders,
-        runs: Vec::new(),
-        vetted_by: Vec::new(),
-        lineage: Lineage::default(),
-        testimonies: Vec::new(),
-        resumption: Resumption::of(node),
-        started,
+    let resumption = Resumption::of(node);
+    let new = || Recovery::new(node, resumption.as_ref());
+    let (recovery, image) = tokio::select! {
+        biased;
+        found = new().by_any_source() => found,
+        found = new().by_own_sources() => found,
     };
-    let mut pause = FIRST_PAUSE;
-    let mut warned = None;
-    loop {
-        let obstacle = match recovery.attempt().await {
-            Ok(image) => {
-                let (lineage, generation) = (recovery.lineage.clone(), node.voter_set.generation);
-                let cold_start = node.cold_start.get().copied();
-                node.vetted.begin_watermarks(Marks::of(node.run, generation, lineage, cold_start));
-                recovery.take_positions_over(&image).await;
-                node.vetted.relatives.lineage.get_or_init(|| recovery.lineage);
-                return image;
-            }
-            Err(obstacle) => obstacle,
-        };
-        if started.elapsed() > NORMAL_WAIT && warned.as_ref() != Some(&obstacle) {
-            tracing::warn!("coordinator {} does not vote yet: {obstacle}", node.id);
-            warned = Some(obstacle.clone());
-        }
-        *node.obstacle.lock() = obstacle;
-        sleep(pause).await;
-        pause = (pause * 5 / 4).min(LONGEST_PAUSE);
-    }
+    let (lineage, generation) = (recovery.lineage.clone(), node.voter_set.generation);
+    let cold_start = node.cold_start.get().copied();
+    node.vetted.begin_watermarks(Marks::of(node.run, generation, lineage, cold_start));
+    recovery.take_positions_over(&image).await;
+    node.vetted.relatives.lineage.get_or_init(|| recovery.lineage);
+    image
 }
 
 /// Whether it waits for an operator to choose between two histories.
 pub fn has_parted(node: &Node) -> bool {
     node.raft().is_err() && node.obstacle.lock().has_parted()
 }
+
+type Answer = Result<Progress, Obstacle>;
 
 struct Recovery<'a> {
     node: &'a Node,
@@ -132,18 +116,67 @@ struct Recovery<'a> {
     lineage: Lineage,
     /// What this attempt has been told of the positions.
     testimonies: Vec<Testimony>,
-    resumption: Option<Resumption>,
+    resumption: Option<&'a Resumption>,
     started: Instant,
 }
 
-impl Recovery<'_> {
-    async fn attempt(&mut self) -> Result<Image, Obstacle> {
-        self.testimonies.clear();
+impl<'a> Recovery<'a> {
+    fn new(node: &'a Node, resumption: Option<&'a Resumption>) -> Self {
+        let voters = node.machine.ledger.borrow().voters.clone();
+        let (peers, outsiders) =
+            node.peers().into_iter().partition(|it| voters.contains(&it.entry.id));
+        let (runs, vetted_by, lineage, testimonies) = Default::default();
+        let started = Instant::now();
+        Self { node, peers, outsiders, runs, vetted_by, lineage, testimonies, resumption, started }
+    }
+
+    /// Waits for every peer in each round, and tells the operator what is missing.
+    async fn by_any_source(mut self) -> (Self, Image) {
+        let (node, mut pause, mut warned) = (self.node, FIRST_PAUSE, None);
+        loop {
+            let obstacle = match self.attempt().await {
+                Ok(image) => return (self, image),
+                Err(obstacle) => obstacle,
+            };
+            if self.started.elapsed() > NORMAL_WAIT && warned.as_ref() != Some(&obstacle) {
+                tracing::warn!("coordinator {} does not vote yet: {obstacle}", node.id);
+                warned = Some(obstacle.clone());
+            }
+            *node.obstacle.lock() = obstacle;
+            sleep(pause).await;
+            pause = (pause * 5 / 4).min(LONGEST_PAUSE);
+        }
+    }
+
+    /// Takes a minority that is late for dead. Nothing is served until a new set starts, so a founder
+    /// begins sooner.
+    async fn by_own_sources(mut self) -> (Self, Image) {
+        loop {
+            sleep(LONGEST_PAUSE).await;
+            let node = self.node;
+            let founders = node.machine.store.founders.of(node.voter_set.generation);
+            if (founders.contains(&node.run)
+                || self.started.elapsed() + LONGEST_PAUSE > LEADERS_TURN)
+                && let Ok(Some(image)) = self.attempt_own_sources().await
+            {
+                return (self, image);
+            }
+        }
+    }
+
+    async fn attempt_own_sources(&mut self) -> Result<Option<Image>, Obstacle> {
         let own = Progress::of(self.node);
-        let mut answers = self.ask_everyone(&own).await;
-        self.check_voters(&own.voters)?;
-        self.choose_lineage(&mut answers);
-        self.resumption.iter_mut().for_each(|it| it.note(self.node, &answers));
+        let answers = self.ask_everyone(&own, own.voters.len() / 2).await?;
+        if let Some(image) = self.shutdown_image(&answers).await? {
+            return Ok(Some(image));
+        }
+        check_unparted(&answers)?;
+        Ok(self.own_image(&own, &answers).await)
+    }
+
+    async fn attempt(&mut self) -> Result<Image, Obstacle> {
+        let own = Progress::of(self.node);
+        let answers = self.ask_everyone(&own, 0).await?;
         let mut without_leader = None;
         if answers.iter().flatten().filter(|it| it.voting).count() > own.voters.len() / 2 {
             match self.leaders_image(&answers).await {
@@ -152,34 +185,18 @@ impl Recovery<'_> {
                 Err(obstacle) => without_leader = Some(obstacle),
             }
         }
-        if let Some(shutdown_image) =
-            shutdown_images::withdraw(voting(&mut self.peers, &answers)).await
-        {
-            check_descent(self.node, &shutdown_image.image)?;
-            shutdown_image.cold_start.map(|index| self.node.cold_start.set(index));
-            if Guard::ShutdownImageHasPositions.holds() {
-                self.testimonies.push(shutdown_image.testimony);
-            }
-            return Ok(shutdown_image.image);
+        if let Some(image) = self.shutdown_image(&answers).await? {
+            return Ok(image);
         }
         if let Some(obstacle) = without_leader
             && !self.may_do_without_leader(&answers).await
         {
             return Err(obstacle.into());
         }
-        let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
-        if let Some(parted) = failures.find(|why| why.has_parted()) {
-            return Err(parted.clone());
-        }
+        check_unparted(&answers)?;
         if answers.iter().any(Result::is_err)
-            && let Some(resumption) = &self.resumption
-            && resumption.attempt(self.node, &own, voting(&mut self.peers, &answers)).await
+            && let Some(image) = self.own_image(&own, &answers).await
         {
-            return Ok(self.node.machine.store.image().clone());
-        }
-        if answers.iter().any(Result::is_err) && are_founders(&own, answers.iter().flatten()) {
-            let image = self.node.machine.store.image().clone();
-            self.note_cold_start(&image, answers.iter().flatten().chain([&own]));
             return Ok(image);
         }
         let others = answers.into_iter().collect::<Result<Vec<_>, _>>().map_err(|missing| {
@@ -217,30 +234,60 @@ impl Recovery<'_> {
         Ok(image)
     }
 
-    /// One answer for each of `peers`. Nothing is served until a new set starts, so a founder
-    /// soon asks again though a minority is silent. Its patience grows, as it may need a slow one.
-    async fn ask_everyone(&mut self, own: &Progress) -> Vec<Result<Progress, Obstacle>> {
+    /// Begins an attempt, with one answer for each of `peers`. It waits only a moment for the last
+    /// `spared` of them.
+    async fn ask_everyone(&mut self, own: &Progress, spared: usize) -> Result<Vec<Answer>, String> {
+        self.testimonies.clear();
         let late = |peer| Err(failed(peer, &rejected("it has yet to answer")).into());
         let (node, mut answers) = (self.node, Vec::from_iter(self.peers.iter().map(late)));
         let everyone = self.peers.iter_mut().chain(&mut self.outsiders).enumerate();
         let asked = everyone.map(|(at, peer)| progress(node, peer, own).map(move |it| (at, it)));
-        let mut asked = FuturesUnordered::from_iter(asked);
-        let (mut silent, patience) = (answers.len(), LONGEST_PAUSE.max(self.started.elapsed()));
-        loop {
-            let next = match own.founders.contains(&own.run) && silent <= own.voters.len() / 2 {
-                true => timeout(patience, asked.next()).await.unwrap_or_default(),
-                false => asked.next().await,
-            };
-            let Some((at, answer)) = next else { return answers };
-            if let Some(place) = answers.get_mut(at) {
-                (*place, silent) = (answer, silent - 1);
+        let (mut asked, mut silent) = (FuturesUnordered::from_iter(asked), answers.len());
+        while let Some((at, answer)) = match spared > 0 && silent <= spared {
+            true => timeout(LONGEST_PAUSE, asked.next()).await.unwrap_or_default(),
+            false => asked.next().await,
+        } {
+            let Some(place) = answers.get_mut(at) else { continue };
+            if let Ok(progress) = &answer {
+                self.resumption.inspect(|it| it.note(node, progress));
             }
+            (*place, silent) = (answer, silent - 1);
         }
+        drop(asked);
+        self.check_voters(&own.voters)?;
+        self.choose_lineage(&mut answers);
+        Ok(answers)
+    }
+
+    async fn shutdown_image(&mut self, answers: &[Answer]) -> Result<Option<Image>, Obstacle> {
+        let Some(left) = shutdown_images::withdraw(voting(&mut self.peers, answers)).await else {
+            return Ok(None);
+        };
+        check_descent(self.node, &left.image)?;
+        left.cold_start.map(|index| self.node.cold_start.set(index));
+        if Guard::ShutdownImageHasPositions.holds() {
+            self.testimonies.push(left.testimony);
+        }
+        Ok(Some(left.image))
+    }
+
+    /// What it has, if it may resume or is a founder.
+    async fn own_image(&mut self, own: &Progress, answers: &[Answer]) -> Option<Image> {
+        if let Some(resumption) = self.resumption
+            && resumption.attempt(self.node, own, voting(&mut self.peers, answers)).await
+        {
+            return Some(self.node.machine.store.image().clone());
+        }
+        are_founders(own, answers.iter().flatten()).then(|| {
+            let image = self.node.machine.store.image().clone();
+            self.note_cold_start(&image, answers.iter().flatten().chain([own]));
+            image
+        })
     }
 
     /// The others may be a majority that commits nothing, as one has a slow link. They must all have
     /// turned from the process before this one ahead of these `answers`, or it could commit on with them.
-    async fn may_do_without_leader(&mut self, answers: &[Result<Progress, Obstacle>]) -> bool {
+    async fn may_do_without_leader(&mut self, answers: &[Answer]) -> bool {
         let runs = Vec::from_iter(answers.iter().flatten().map(|progress| progress.run));
         if runs.len() < answers.len() || self.started.elapsed() < NORMAL_WAIT {
             return false;
@@ -276,10 +323,7 @@ impl Recovery<'_> {
         }
     }
 
-    async fn leaders_image(
-        &mut self,
-        answers: &[Result<Progress, Obstacle>],
-    ) -> Result<Image, String> {
+    async fn leaders_image(&mut self, answers: &[Answer]) -> Result<Image, String> {
         let heard = answers.iter().enumerate().filter_map(|(i, it)| Some((i, it.as_ref().ok()?)));
         let leaders = heard.filter(|(_, progress)| progress.leading);
         let newest = leaders.max_by_key(|(_, progress)| *progress.vote.leader_id());
@@ -297,7 +341,7 @@ impl Recovery<'_> {
     }
 
     /// Whoever leads first must know of a start that has had no epoch yet.
-    fn note_cold_start<'a>(&self, image: &Image, all: impl Iterator<Item = &'a Progress> + Clone) {
+    fn note_cold_start<'p>(&self, image: &Image, all: impl Iterator<Item = &'p Progress> + Clone) {
         let cold_start = match all.clone().any(|progress| progress.voting) {
             true => all.filter_map(|progress| progress.cold_start).max(),
             false if was_handed_over(image, all) => None,
@@ -307,7 +351,7 @@ impl Recovery<'_> {
     }
 
     /// Of voters that refuse each other it hears only those of the most advanced, or it would join them.
-    fn choose_lineage(&mut self, answers: &mut [Result<Progress, Obstacle>]) {
+    fn choose_lineage(&mut self, answers: &mut [Answer]) {
         let voters = answers.iter().flatten().filter(|it| it.voting);
         let chosen = voters.max_by_key(|it| it.last).and_then(|it| it.lineage.clone());
         for (peer, answer) in self.peers.iter().zip(&mut *answers) {
@@ -382,11 +426,13 @@ impl Recovery<'_> {
     }
 }
 
+fn check_unparted(answers: &[Answer]) -> Result<(), Obstacle> {
+    let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
+    failures.find(|why| why.has_parted()).cloned().map_or(Ok(()), Err)
+}
+
 /// Those of `peers` that have answered as voters.
-fn voting<'a>(
-    peers: &'a mut [Peer],
-    answers: &[Result<Progress, Obstacle>],
-) -> impl Iterator<Item = &'a mut Peer> {
+fn voting<'a>(peers: &'a mut [Peer], answers: &[Answer]) -> impl Iterator<Item = &'a mut Peer> {
     let all = peers.iter_mut().zip(answers);
     all.filter(|(_, answer)| answer.as_ref().is_ok_and(|it| it.voting)).map(|(peer, _)| peer)
 }
@@ -401,7 +447,23 @@ pub fn check_descent(node: &Node, image: &Image) -> Result<(), Obstacle> {
 }
 
 /// The progress of a peer in the same history and set. One in a newer set ends this node's generation.
-pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Progress, Obstacle> {
+pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Answer {
+    let progress = compare(node, peer, own).await?;
+    take_for_coordinator(node, peer, own, progress)
+}
+
+/// The same, when a coordinator only looks round. A voter then leaves a recovering process to make
+/// itself known. That may need to see first that the killed one still stands here (see `resumption`).
+pub async fn glance_at(node: &Node, peer: &mut Peer) {
+    let own = Progress::of(node);
+    if let Ok(progress) = compare(node, peer, &own).await
+        && (progress.voting || !own.voting)
+    {
+        let _ = take_for_coordinator(node, peer, &own, progress);
+    }
+}
+
+async fn compare(node: &Node, peer: &mut Peer, own: &Progress) -> Answer {
     let progress: Progress = fetch(peer, Request::Progress(own.committed)).await?;
     let contradicts = |mark| node.machine.store.image().contradicts(mark);
     let has_parted = progress.contradicts || progress.committed.is_some_and(contradicts);
@@ -425,6 +487,10 @@ pub async fn progress(node: &Node, peer: &mut Peer, own: &Progress) -> Result<Pr
     if progress.is_unrelated_to(own) {
         return Err(failed(peer, &rejected(UNRELATED)).into());
     }
+    Ok(progress)
+}
+
+fn take_for_coordinator(node: &Node, peer: &Peer, own: &Progress, progress: Progress) -> Answer {
     node.vetted.note(peer.entry.id, progress.run, &own.sightings, &progress.sightings);
     if node.vetted.is_replaced(progress.run) {
         return Err(failed(peer, &rejected(REPLACED)).into());

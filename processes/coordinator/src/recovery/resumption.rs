@@ -7,13 +7,14 @@
 
 use std::collections::BTreeMap;
 
-use futures_util::future::join_all;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use onecopy_protocol::guard::Guard;
+use parking_lot::Mutex;
 
 use super::{Progress, fetch, progress};
 use crate::floors::Report;
 use crate::node::Node;
-use crate::obstacle::Obstacle;
 use crate::peers::{Peer, Request};
 use crate::vetting::Sightings;
 use crate::watermarks::Marks;
@@ -21,7 +22,7 @@ use crate::watermarks::Marks;
 pub struct Resumption {
     marks: Marks,
     /// By run, what each peer had seen while it still took the killed process for the coordinator.
-    before: BTreeMap<u64, Sightings>,
+    before: Mutex<BTreeMap<u64, Sightings>>,
 }
 
 impl Resumption {
@@ -38,15 +39,13 @@ impl Resumption {
         };
         let marks = marks.filter(|it| it.generation == generation);
         let marks = marks.or((!Guard::OnlyWatermarksVouch.holds()).then(Marks::default))?;
-        Some(Self { marks, before: BTreeMap::new() })
+        Some(Self { marks, before: Mutex::default() })
     }
 
-    /// Call it for each round of answers, before any other request has made a peer vet this process.
-    pub fn note(&mut self, node: &Node, answers: &[Result<Progress, Obstacle>]) {
-        for answer in answers.iter().flatten() {
-            if answer.sightings.stands_alone(node.id, self.marks.run) {
-                self.before.insert(answer.run, answer.sightings.clone());
-            }
+    /// Call it for each answer, before any other request has made that peer vet this process.
+    pub fn note(&self, node: &Node, answer: &Progress) {
+        if answer.sightings.stands_alone(node.id, self.marks.run) {
+            self.before.lock().insert(answer.run, answer.sightings.clone());
         }
     }
 
@@ -61,7 +60,9 @@ impl Resumption {
             fetch::<Report>(peer, Request::Vet).await.ok()?;
             progress(node, peer, own).await.ok().filter(|it| self.is_vouched_by(node, it))
         });
-        if join_all(asked).await.iter().flatten().count() < own.voters.len() / 2 {
+        let vouches = FuturesUnordered::from_iter(asked).filter_map(std::future::ready);
+        let needed = own.voters.len() / 2;
+        if vouches.take(needed).count().await < needed {
             return false;
         }
         self.marks.cold_start.map(|index| node.cold_start.set(index));
@@ -76,7 +77,7 @@ impl Resumption {
         let Marks { run, lineage, sightings, .. } = &self.marks;
         let is_fellow = peer.lineage.as_ref().is_some_and(|it| it.is_related_to(lineage))
             && !sightings.replaced().any(|it| it == peer.run);
-        let has_turned_once = self.before.get(&peer.run).is_some_and(|before| {
+        let has_turned_once = self.before.lock().get(&peer.run).is_some_and(|before| {
             peer.sightings.stands_alone(node.id, node.run)
                 && peer.sightings.replaced_since(before).all(|it| it == *run)
         });

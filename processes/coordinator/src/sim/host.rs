@@ -13,6 +13,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
+use super::machine::Defect;
 use super::scheduler::{self, Owner};
 use super::world::with;
 use crate::consensus::PEER_TIMEOUT;
@@ -42,6 +43,9 @@ impl Line {
     pub async fn dial(_: &Credential, to: &CoordinatorEntry) -> Result<Self, Ended> {
         let route = scheduler::running().machine().map(|from| (from, to.id));
         let to = route.and_then(|it| with(|world| world.routes.get(&it).copied())).unwrap_or(to.id);
+        if matches!(defect_of(to), Some(Defect::ClosedPort | Defect::TakesNoDial)) {
+            timeout(PEER_TIMEOUT, std::future::pending::<()>()).await?;
+        }
         let run = timeout(PEER_TIMEOUT, visit(to, |node| async move { node.run })).await??;
         Ok(Self { to, run, firewall_resets: with(|world| world.firewall_resets) })
     }
@@ -51,7 +55,7 @@ impl Line {
         sender: Sender,
         request: Request,
     ) -> Result<T, Ended> {
-        if self.firewall_resets != with(|world| world.firewall_resets) {
+        if self.firewall_resets != with(|world| world.firewall_resets) || self.drops(&request) {
             return std::future::pending().await;
         }
         let (run, generation) = (self.run, sender.generation);
@@ -69,6 +73,28 @@ impl Line {
         });
         Ok(postcard::from_bytes(&answer.await??).unwrap())
     }
+
+    /// The map is tiny here, so a real cluster's sizes stand in for its own.
+    fn drops(&self, request: &Request) -> bool {
+        use Request::*;
+        let is_large = matches!(
+            request,
+            Echo(_)
+                | Vet
+                | Image
+                | ConfirmedImage
+                | ShutdownImage(..)
+                | Snapshot(..)
+                | Positions { .. }
+        );
+        let mut ends = scheduler::running().machine().into_iter().chain([self.to]);
+        defect_of(self.to) == Some(Defect::ClosedPort)
+            || is_large && ends.any(|id| defect_of(id) == Some(Defect::DropsLarge))
+    }
+}
+
+fn defect_of(id: u32) -> Option<Defect> {
+    with(|world| world.machines.get(&id)?.defect)
 }
 
 /// Carries a request to a coordinator, and its answer back. Either may outlive its sender.

@@ -31,6 +31,17 @@ pub struct Disk {
     pub positions: Arc<Vec<u8>>,
 }
 
+/// What a machine's link does to other coordinators, while small messages pass.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Defect {
+    /// No block passes, nor an image, nor a list of positions.
+    DropsLarge,
+    /// Nothing passes on the connections that others have dialled.
+    ClosedPort,
+    /// Those that it has already go on.
+    TakesNoDial,
+}
+
 pub struct Machine {
     /// What its next process starts with.
     pub file: ClusterFile,
@@ -58,6 +69,7 @@ pub struct Machine {
     pub slow: Duration,
     /// How much longer each message to or from it takes.
     pub distance: Duration,
+    pub defect: Option<Defect>,
     pub node: Option<Arc<Node>>,
     /// The generation that it was in after its last step, and whether it voted.
     pub phase: Option<(u64, bool)>,
@@ -81,6 +93,7 @@ impl Machine {
             frozen: false,
             slow: Duration::ZERO,
             distance: Duration::ZERO,
+            defect: None,
             node: None,
             phase: None,
         }

@@ -122,7 +122,7 @@ pub async fn distant_leader_and_a_crash() {
 }
 
 /// Waits until `holds`, or fails the run with `failure`.
-async fn within(limit: Duration, failure: &str, holds: impl Fn() -> bool) {
+pub async fn within(limit: Duration, failure: &str, holds: impl Fn() -> bool) {
     let began = Instant::now();
     while !holds() {
         if began.elapsed() > limit {

@@ -5,6 +5,7 @@
 
 mod decisions;
 mod faults;
+mod grey;
 mod histories;
 pub mod host;
 mod kills;

@@ -37,6 +37,8 @@ pub struct Judge {
     probes: Probes,
     /// When the last block left that a majority has sent back. A sole coordinator needs none.
     heard_by_majority: Option<Time>,
+    /// The same for the last that had none late shortly before it.
+    heard_steadily: Option<Time>,
 }
 
 type Observations = Vec<(NodeId, Duration)>;
@@ -102,9 +104,10 @@ impl Judge {
         self.probes.note_answer(now, server);
     }
 
-    /// A majority of the coordinators has sent back a block that left the leader at this time.
-    pub fn note_heard_by_majority(&mut self, sent: Time) {
-        self.heard_by_majority = Some(sent);
+    /// A majority of the coordinators has sent back a block that left the leader when it was `sent`.
+    /// `steadily` is the same for the last that had none late shortly before it.
+    pub fn note_heard_by_majority(&mut self, sent: Time, steadily: Time) {
+        (self.heard_by_majority, self.heard_steadily) = (Some(sent), Some(steadily));
     }
 
     /// The servers that are not up, and why.
@@ -154,19 +157,25 @@ impl Judge {
     }
 
     /// A leader whose own host is sick hears only the server there. So a majority must have heard it
-    /// since the dispute began, and since the far end fell silent, if it has.
+    /// since the dispute began. A link that blinks lets a block through now and then, so a silence is
+    /// the far end's only if the echoes have been steady throughout.
     fn is_fit_to_judge(&self, now: Time, near: ServerLane, dispute: &Dispute) -> bool {
         let Silence { opened, since, .. } =
             self.lanes[&near].silences[&(dispute.peer(), dispute.began)];
-        let has_fallen_silent = since > opened && now - since >= LATE;
-        let needed = if has_fallen_silent { since + LATE / 2 } else { opened };
-        self.heard_by_majority.is_none_or(|sent| sent >= needed)
+        let (proof, needed) = if now - since >= LATE {
+            (self.heard_steadily, since + LATE)
+        } else if self.recent(now, dispute.partner.server).next().is_none() {
+            (self.heard_steadily, opened)
+        } else {
+            (self.heard_by_majority, opened)
+        };
+        proof.is_none_or(|sent| sent >= needed)
     }
 
     fn case(&self, now: Time, near: ServerLane, dispute: &Dispute, map: &ClusterMap) -> Case {
         let silence = self.lanes[&near].silences[&(dispute.peer(), dispute.began)];
         // The near end may share the leader's host, and its trouble.
-        let overtaken_by = self.lanes[&near].answered.0.min(self.heard_by_majority.unwrap_or(now));
+        let overtaken_by = self.lanes[&near].answered.0.min(self.heard_steadily.unwrap_or(now));
         let probe_lag = self.probes.lag(dispute.partner.server, overtaken_by);
         let ignores_probe =
             probe_lag > HEARTBEAT && !self.probes.has_answered_lately(now, dispute.partner.server);

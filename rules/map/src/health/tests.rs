@@ -121,9 +121,23 @@ fn a_lane_that_serves_its_nodes_does_not_wait_for_anothers_stalled_connections()
 #[test]
 fn a_leader_judges_only_once_a_majority_has_heard_it_since_the_dispute_began() {
     let mut court = Court::default();
-    court.judge.note_heard_by_majority(court.now);
+    court.judge.note_heard_by_majority(court.now, court.now);
     assert!((0..1000).all(|_| court.ask(0, 2, None).is_none()));
-    court.judge.note_heard_by_majority(court.now);
+    court.judge.note_heard_by_majority(court.now, court.now);
+    assert_eq!(court.ask(0, 2, None), Some(Verdict::Out(Duration::ZERO)));
+}
+
+#[test]
+fn a_leader_whose_link_blinks_holds_no_silence_against_a_server() {
+    let mut court = Court::default();
+    assert!((0..1000).all(|_| {
+        court.judge.note_heard_by_majority(court.now, court.now.min(Time::ZERO + LATE / 2));
+        // The far end's reports get through, and the leader's answers to them do not.
+        let far = ServerLane::first_of(ServerId(2));
+        court.judge.lanes.insert(far, Testimony { arrived: court.now, ..Testimony::default() });
+        court.ask(0, 2, None).is_none()
+    }));
+    court.judge.note_heard_by_majority(court.now, court.now);
     assert_eq!(court.ask(0, 2, None), Some(Verdict::Out(Duration::ZERO)));
 }
 
@@ -182,8 +196,8 @@ fn an_end_that_may_itself_be_the_delayed_one_does_not_win_by_the_leaders_probe()
 #[test]
 fn a_probe_is_late_only_once_a_majority_has_answered_a_later_one() {
     let mut court = Court::default();
-    court.judge.note_heard_by_majority(court.now + TICK);
+    court.judge.note_heard_by_majority(court.now + TICK, court.now + TICK);
     assert!(!wins_within_a_second(&mut court, ALL_PROMPT));
-    court.judge.note_heard_by_majority(court.now);
+    court.judge.note_heard_by_majority(court.now, court.now);
     assert!(ask_delayed(&mut court, (4, 0), ALL_PROMPT));
 }
