@@ -18,7 +18,7 @@ and fetches the map (`tools/inspect/src/lister.rs:184`), though 64 MiB lie in at
 Block status (`jobs.rs:149`) blocks in the same way, and all connections share the one listing thread.
 
 **Fix.** A request that needs a listing waits for it by itself, and the connection goes on. Each connection has one question with the listing thread at a time, so connections take turns.
-If one gets no answer, those behind it look at each block and do not wait for the same silence. A trim can now begin while block status waits, so a hole never reaches past its listing.
+A trim can now begin while block status waits, so a hole never reaches past its listing.
 
 **Tests.** connectors/nbd_long_trims_hold_their_connection.py fails without the fix. `a_connection_asks_one_question_at_a_time_and_waits_for_none` and `a_hole_ends_where_its_listing_did` are new.
 

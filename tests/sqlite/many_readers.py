@@ -1,8 +1,11 @@
 """Keeps many read transactions open until its input ends."""
 
+import signal
 import sqlite3
 import sys
 
+# If the test fails, its cluster is gone, and a statement would wait for ever.
+signal.alarm(170)
 loader = sqlite3.connect(":memory:")
 loader.enable_load_extension(True)
 loader.load_extension(sys.argv[1])

@@ -129,8 +129,10 @@ impl Connection {
         }
         let ending = self.run(gateway);
         self.workers = None;
+        // A reader can never show by a write that it was no probe.
+        let is_no_probe = self.has_written || gateway.volume.is_read_only();
         // A client that a stop has cut off may close its other connections, and come back.
-        let has_written = self.has_written && !gateway.is_stopping.load(SeqCst);
+        let has_written = is_no_probe && !gateway.is_stopping.load(SeqCst);
         let has_left = ending.as_ref().map_or_else(is_hang_up, |&it| it);
         tenancy.part(pid, if has_left { Parting::Left { has_written } } else { Parting::Cut });
         ending.map(drop)

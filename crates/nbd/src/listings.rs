@@ -58,50 +58,39 @@ pub struct Inquiries {
     listings: Listings,
     /// Made for the first question, as it takes a file.
     channel: Option<(Post<Answer>, Letterbox<Answer>)>,
-    /// Each with its job.
+    /// Each with its job. The first has been asked, unless there was no file for the channel.
     waiting: VecDeque<(usize, Range<u64>)>,
-    /// So many of the first get no listing. The one after them has been asked.
-    given_up: usize,
 }
 
 impl Inquiries {
     pub fn new(listings: Listings) -> Self {
-        Self { listings, channel: None, waiting: VecDeque::new(), given_up: 0 }
+        Self { listings, channel: None, waiting: VecDeque::new() }
     }
 
     pub fn ask(&mut self, job: usize, blocks: Range<u64>) {
         self.waiting.push_back((job, blocks));
-        if self.waiting.len() == self.given_up + 1 {
-            self.send_next();
+        if self.waiting.len() == 1 {
+            self.send_first();
         }
     }
 
-    fn send_next(&mut self) {
-        let Some((_, blocks)) = self.waiting.get(self.given_up).cloned() else { return };
+    fn send_first(&mut self) {
+        let Some((_, blocks)) = self.waiting.front().cloned() else { return };
         self.channel = self.channel.take().or_else(|| post::channel().ok());
-        match &self.channel {
-            Some((post, _)) => {
-                drop(self.listings.0.send(Question { blocks, answer: None, asker: post.clone() }));
-            }
-            None => self.given_up = self.waiting.len(),
+        if let Some((post, _)) = &self.channel {
+            drop(self.listings.0.send(Question { blocks, answer: None, asker: post.clone() }));
         }
     }
 
-    /// The oldest question with its answer, if that has come.
+    /// The oldest question with its answer, if that has come. The next is asked even after a
+    /// silence, which costs far less than a look at each of its blocks.
     pub fn next_answer(&mut self) -> Option<(usize, Range<u64>, Answer)> {
-        let answer = match self.given_up {
-            0 => self.letterbox()?.take()?,
-            _ => None,
+        let answer = match self.letterbox() {
+            Some(letterbox) => letterbox.take()?,
+            None => None,
         };
-        // The others would wait for the same silence, one after the other.
-        if answer.is_none() && self.given_up == 0 {
-            self.given_up = self.waiting.len();
-        }
-        let (job, blocks) = self.waiting.pop_front().expect("it has asked");
-        match answer {
-            Some(_) => self.send_next(),
-            None => self.given_up -= 1,
-        }
+        let (job, blocks) = self.waiting.pop_front()?;
+        self.send_first();
         Some((job, blocks, answer))
     }
 
@@ -147,9 +136,7 @@ mod tests {
 
         drop(questions.try_recv().unwrap());
         assert_eq!(inquiries.next_answer(), Some((1, 0..1, None)));
-        inquiries.ask(3, 0..3);
-        assert_eq!(inquiries.next_answer(), Some((2, 0..2, None)));
-        let later = questions.try_recv().unwrap();
-        assert!(later.blocks == (0..3) && inquiries.next_answer().is_none());
+        let last = questions.try_recv().expect("one silence does not end the others' questions");
+        assert!(last.blocks == (0..2) && inquiries.next_answer().is_none());
     }
 }
