@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use onecopy_client::Client;
+use onecopy_client::{Client, Version};
 use onecopy_os::clock;
 use onecopy_os::fork::Origin;
 use onecopy_os::slots::Slots;
@@ -13,7 +13,7 @@ use onecopy_os::sync::Mutex;
 use onecopy_wire::{Time, VolumeId};
 
 use super::{HEARTBEAT, LockEntry};
-use crate::control::{Holder, Level};
+use crate::control::{Control, Holder, Level};
 use crate::error::Result;
 
 /// Fewer holders each renew their own entry.
@@ -36,7 +36,8 @@ pub(super) struct Wish {
     id: u64,
     beat: u64,
     made: Time,
-    is_granted: OnceLock<bool>,
+    /// The write that has stored it, or `None` if it was not.
+    grant: OnceLock<Option<Arc<(Control, Version)>>>,
 }
 
 impl Renewals {
@@ -79,18 +80,26 @@ impl LockEntry {
         let period = |at: Time| (at - Time::ZERO).as_nanos() / HEARTBEAT.as_nanos();
         if self.wish.is_none() && period(now) > period(self.written) {
             self.beat += 1;
-            let wish =
-                Wish { id: self.id, beat: self.beat, made: now, is_granted: OnceLock::new() };
+            let wish = Wish { id: self.id, beat: self.beat, made: now, grant: OnceLock::new() };
             self.renewals.wishes.lock().push(Arc::clone(self.wish.insert(Arc::new(wish))));
         }
         let Some(wish) = self.wish.clone() else { return Ok(()) };
-        match wish.is_granted.get() {
-            Some(true) => (self.written, self.wish) = (wish.made, None),
+        match wish.grant.get() {
+            Some(Some(grant)) => self.take_grant(wish.made, grant),
             // It finds out for itself what is wrong.
-            Some(false) => return self.renew(),
+            Some(None) => return self.renew(),
             None => return self.renew_all(),
         }
         Ok(())
+    }
+
+    /// As after a write of its own. A snapshot that began at older files could lie behind the ring's tail.
+    fn take_grant(&mut self, wished: Time, (control, version): &(Control, Version)) {
+        (self.written, self.wish) = (wished, None);
+        self.last_sound = (!control.has_hot_journal()).then_some(control.files);
+        if *version > self.version {
+            (self.control, self.version) = (control.clone(), *version);
+        }
     }
 
     fn renew_all(&mut self) -> Result<()> {
@@ -98,10 +107,11 @@ impl LockEntry {
         let Some(_under_way) = renewals.under_way.try_lock() else { return Ok(()) };
         self.granting = std::mem::take(&mut *renewals.wishes.lock());
         let renewed = self.renew();
+        let grant = Arc::new((self.control.clone(), self.version));
         for wish in std::mem::take(&mut self.granting) {
             let is_its = |it: &Holder| (it.id, it.beat) == (wish.id, wish.beat);
             let is_stored = renewed.is_ok() && self.control.holders.iter().any(is_its);
-            wish.is_granted.get_or_init(|| is_stored);
+            wish.grant.get_or_init(|| is_stored.then(|| Arc::clone(&grant)));
         }
         renewed
     }
