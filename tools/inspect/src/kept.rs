@@ -106,13 +106,17 @@ impl Keepers {
         let entry = *self.map.locate(addr);
         let mut kept =
             Kept { version: self.version(&entry, addr)?, copies: vec![], silent: vec![] };
+        let mut was_discarded = false;
         for server in self.keepers_of(&entry) {
             let mut is_silent = false;
             let replaced = self.replaced(server, entry.shard, addr);
             // Zero stands for its present bytes.
-            for wanted in [kept.version, Version::ZERO].into_iter().chain(replaced) {
+            for &wanted in [kept.version, Version::ZERO].iter().chain(&replaced) {
                 match self.ask(server, &Query::Kept(entry.shard, addr, wanted)) {
-                    Some(Answer::Kept(None)) => {}
+                    // A version that is kept with no bytes is a discard's.
+                    Some(Answer::Kept(None)) => {
+                        was_discarded |= wanted != Version::ZERO && replaced.contains(&wanted);
+                    }
                     Some(Answer::Kept(Some(bytes))) => {
                         let copy = KeptCopy::of(server, bytes, kept.version);
                         is_silent |= copy.is_none();
@@ -126,7 +130,7 @@ impl Keepers {
         if kept.version == versions::undecided(&entry) {
             kept.note_undecided();
             let has_no_earlier = kept.copies.iter().all(|it| it.kind != KeptKind::Older);
-            if has_no_earlier && self.map.volumes.cloned(addr.volume()).is_some() {
+            if has_no_earlier && !was_discarded && self.map.volumes.cloned(addr.volume()).is_some() {
                 self.add_inherited(&mut kept, &entry, addr);
             }
         }
