@@ -32,7 +32,6 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 204 | A running node that hears no coordinator and no true server believes someone who has a revoked server's key [for up to 13 s](204-revoked-keys-believed.md#closed-for-running-nodes), or for good until an upgrade from 0.4.0 is finalized. An idle one that renews no lease does so for 9 s from its next call. | Finalize the upgrade. |
 | 215 | A node, even one that may only read, can fail an `audit` by showing copies that it was never granted. [No fix exists](215-invented-copies.md). | Revoke the node that the findings name. |
 | 216 | A node that also has a server's key can stop a shard until `accept-loss`, unless that key has been revoked. So can a node with [a server's signature](216-a-false-proof.md) from a copy of the cluster, or from before a `restore`. | Revoke the key. Give a copy its own authority. |
-| 2809 | A clone's credential can list which blocks the original writes later. | Flatten the clone. |
 
 ## Crashes, growth, and states with no way out
 
@@ -44,7 +43,6 @@ The first four have no fix, as the same bytes also arise where the cluster must 
 | 309 | A discarded block costs each copy about 30 to 45 bytes of memory until its volume is deleted, or from 3 bytes if its neighbours went with it, as [forgetting it is unsafe](309-discarded-blocks-cost-memory.md). | Allow for every block that was ever written. |
 | 893 | A disk with no byte free serves only reads, and its server cannot restart, on btrfs, or on XFS if it filled before the server noticed a `cp` of its store. | Free some space. |
 | 3009 | Fifty replicas with a round every 10 s use up a cluster's ids in 37 days. | Give many replicas longer intervals. |
-| 2903, 2906, 2307 | Scattered blocks, as snapshots and clones have, and empty snapshots cost far more memory than the manual says. | Allow 340 bytes for such a block, and with two tiers 0.6 MiB for a snapshot. |
 
 ## Calls that wait over 5 s, or fail
 
@@ -59,30 +57,21 @@ No answer is wrong.
 | 1079 | All disks' syncs, or all links between mirrors, turn slow at once under hundreds of writers. [Credit is halved](1079-credit-collapses-on-slow-syncs.md#left) until that shows no queue, so with syncs of 600 ms, writes can take 6 s or more meanwhile. | Keep the default `timeout`, or a longer one. |
 | 473 | A server's lane gets no CPU at all for 750 ms. It [counts as hung](473-a-starved-lane-loses-its-lead.md), so its shards fail over and are resynced. A host that withholds a third or more of the time, in long pauses, does that [again and again](473-a-starved-lane-loses-its-lead.md#a-host-that-withholds-its-time), and leaves them with one copy meanwhile. | Run no other heavy work on a server's cores, and use no oversubscribed host. |
 | 310 | All servers restart at once under 500 nodes or more, or hundreds of busy nodes start at once, with almost no CPU to spare. The nodes [reconnect so slowly](../a-crowd-of-nodes.md#left) that calls time out. | Restart one failure domain at a time. Give the servers more cores, or pause some nodes until it is over. |
-| 2701 | A link that gains 100 ms makes calls time out, and no shard moves. | Stop or drain that server. |
-| 2203, 2314 | One write that cannot move stops its node's other writes for up to 30 s. | None. |
-| 3204 | After a partition heals, calls can fail as if a disk had lost writes. | Wait until `status` is settled before you accept any loss. |
-| 2101, 2102, 2201, 2202 | A distant gatherer, a coordinator with a hung disk, or a process that takes no new connection keeps its role. | Stop that process. |
-| 3201, 3202, 3203 | Beside a half-dead coordinator, a restart or a change of another stops all calls, or sound servers are put out. | Mend or stop the sick one first. |
-| 2905, 2904, 2306 | A snapshot of 64 volumes, the listing of an old clone, or hundreds of snapshots on two tiers hang every lane. | Take small groups, and keep few snapshots. |
-| 4002 | Each frozen node that waits to update a hot block holds the others for 0.1 s. | Update it from the threads of few nodes. |
-| 4020 | Hundreds of long trims hold their NBD connection's other requests. | Keep few in flight. |
-| 4021 | With hundreds of SQLite readers, statements wait 10 s, and a live writer can lose its lock. | Keep few transactions open at once. |
+| 2701 | Calls wait 6 s while a node's round trip grows by 50 ms a second. | Stop or drain that server. |
+| 2314 | A write that waits for a snapshot's old bytes stops its node's others, if a connection has ended under it. | None. |
+| 4401 | From 200 ms away, `snapshot create` fails beside a frequent replica of the same volume. | Run the command nearer to the servers. |
 
 ## Smaller promises
 
 | number | what happens, and when | how to avoid it |
 |---|---|---|
 | 721 | A bulk load uses up a server's cores, or a flood of writes its disks. Another volume's writes then take [about four times as long](../neighbours.md), and beside such a flood their slowest take ten times or more. | Give the servers more cores, or keep fewer of the load's calls in flight. |
-| 1720 | Among over 40 servers, a gatherer's link loses packets. It is put out, but [still carries its group's notes](1720-a-lossy-gatherer.md), so all their writes slow down. At a loss of a third, some take 3 s. | Stop or drain that server. |
 | 347 | A fork takes over 250 ms, and lands just as another thread opens a connection. Or a program's first connect comes during a fork. [The child keeps those open](347-sqlite-hung-a-fork.md), so if the parent dies, the servers take it for frozen and wait out its lease. | Keep fork handlers short and connect before forking, or have the child `exec`. |
 | 348 | A debugger stops one thread of a server just while that holds a lock of the store, or sends to a coordinator. [The other lanes stop too](348-a-lane-stopped-under-a-lock.md). If the partner is dead, calls wait until the thread runs. So do new connections, if it stops the main thread. | Stop no single thread of a server that has last copies. |
 | 932 | If an SQLite program sets `SQLITE_LIMIT_ATTACHED` to 0 inside a transaction, [the old limit returns](932-nine-small-defects.md) at its end. `PRAGMA "main".page_count`, in that very spelling, copies the database. | Set limits outside transactions, and leave the quotes out. |
 | 520 | With `--shared`, the NBD gateway drops unanswered writes that came before `NBD_CMD_DISC` if the client closes at once, as [they must not land late](520-nbd-at-the-end.md). | Wait for the answers, or for the gateway to close. |
 | 1078 | A server hands its shards over and stops, and its heir dies with no write made. `declare-lost` [calls them at risk](1078-a-false-risk-after-a-hand-over.md), though no write is lost. | Add `--accept-data-loss`. |
 | 402 | A retried write ends as "outcome unknown" if over 5,120 other programs have written to its shard meanwhile. | Keep programs connected. |
-| 2907 | An old snapshot's export, or a replica's empty round (3016), costs more with every other snapshot. | Keep few snapshots. |
-| 3512 | `audit` reports damage after a plain crash, and a timeout can be called a refusal. | Try again. |
 
 ## Seen, but with no test yet
 
@@ -103,6 +92,8 @@ No answer is wrong.
 - **With 4,096 shards, the first upgraded server** had not resynced from its partner of 0.6.0 after 45 s, in four runs on a starved host. It was not run again after the fix of 3303.
 - **By reading,** [4333](4333-an-older-service-overwrote-a-promoted-volume.md) is left if a second service of 0.6.0 takes over from a paused one, and for a paused `promote` of 0.6.0. A subscriber that was rolled back, and streams a little from a standby that lags, keeps its subscriptions.
 - **By reading,** an idle cluster of two servers still trusts a reset link (4000), and two wiped sectors of a canary still pass for a backup (3507). A long rollback or round fails at its end if all coordinators are replaced meanwhile. A heartbeat outgrows its frame past about 7,000 unsettled shards on one link.
+- **By reading,** a clone's credential can tell whether an ancestor has any block in a shard (2809). Dozens of SQLite processes that hold locks still saturate block 0 (4021).
+- **Beside a half-dead coordinator,** one whose host has rebooted still needs that third, and `status` does not warn of a follower that drops large packets (3201).
 - **From 350 ms away,** `snapshot create` still fails, and blames a primary (2407).
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
 - **A server that had been lossy took its shards back,** and one node's calls [waited 3.2 s](../promise-check-15.md#what-failed). It did not recur in 24 further spells.
