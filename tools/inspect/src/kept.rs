@@ -130,7 +130,8 @@ impl Keepers {
         if kept.version == versions::undecided(&entry) {
             kept.note_undecided();
             let has_no_earlier = kept.copies.iter().all(|it| it.kind != KeptKind::Older);
-            if has_no_earlier && !was_discarded && self.map.volumes.cloned(addr.volume()).is_some() {
+            if has_no_earlier && !was_discarded && self.map.volumes.cloned(addr.volume()).is_some()
+            {
                 self.add_inherited(&mut kept, &entry, addr);
             }
         }
