@@ -151,3 +151,14 @@ The fix of 4333 has cases only in `slow.txt`, and no test of the map's rules, so
 
 **On tmpfs.** 18 of 18 runs still fail on 0.6.0 by their own verdicts, once each: 2302, 2303, 2309, 2310, 2313, 2401 `freeze`, both of 2402, 2403, 2406, both of 2411, 2601, 2604, 3106, 3403, 3509 and 3510.
 They were chosen for their kills, pauses and races. Those of 2401 to 2406 and 2604 ran as first written, which differs by one `--yes`. Cases below 2101 were not tried against their releases.
+
+## With the fixes at the limits
+
+Readers who wrote none of these judged them from the diffs. The fixes of 2203, 2314, 2701, 3204, 3512, 4002, 4020 and 4021 changed no test.
+
+| change | verdict | then |
+|---|---|---|
+| The index's tests moved to a file of their own | As strict | |
+| The simulator's `note_cut` accepts a marker that is still owed | Slightly weaker, in the seeds that never owe one | It asserts the marker there again |
+| A quarter of the seeds order one marker at a time | As strict. No simulation reaches the store's new `namesakes.rs` | |
+| `no_page_of_a_clones_blocks…` adds a clone of a clone | Stricter on cursors. It no longer compares each row's version | |

@@ -103,7 +103,10 @@ impl Sim {
         let picture = self.operators.pictures.by_snapshot.entry(id).or_default();
         // A marker that is still owed will follow the same writes of its volume as the next record.
         let next = self.servers[at].disk.state(shard).position.next();
-        let cut = cells.get(&Snapshot::marker(id, shard)).map_or(next, |it| it.version);
+        let marker = cells.get(&Snapshot::marker(id, shard));
+        let may_be_owed = self.world.config.server.markers_at_once < usize::MAX;
+        assert!(marker.is_some() || may_be_owed, "a cut that is ordered has its marker");
+        let cut = marker.map_or(next, |it| it.version);
         // Of two primaries that both answer, only the later term's marker can commit.
         if picture.cuts.get(&shard).is_some_and(|&other| other > cut) {
             return;
