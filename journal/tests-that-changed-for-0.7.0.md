@@ -162,3 +162,7 @@ Readers who wrote none of these judged them from the diffs. The fixes of 2203, 2
 | The simulator's `note_cut` accepts a marker that is still owed | Slightly weaker, in the seeds that never owe one | It asserts the marker there again |
 | A quarter of the seeds order one marker at a time | As strict. No simulation reaches the store's new `namesakes.rs` | |
 | `no_page_of_a_clones_blocks…` adds a clone of a clone | Stricter on cursors. It no longer compares each row's version | |
+| `one_node_that_finds_no_way…` closes the relay's gate, and not the server's | As strict on what it is for, and it now asserts the complaint. Its old form demanded 2202 | |
+
+The scripts of most of these bugs are in `slow.txt`, as their margins are small, and CI has their simulated or counting tests. Three went there after a loop on crowded cores:
+2306 had failovers in 1 run of 6, and 4400's set-up missed its race once, which 4046 shares. Those two have no test in CI.

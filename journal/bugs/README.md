@@ -59,6 +59,7 @@ No answer is wrong.
 | 310 | All servers restart at once under 500 nodes or more, or hundreds of busy nodes start at once, with almost no CPU to spare. The nodes [reconnect so slowly](../a-crowd-of-nodes.md#left) that calls time out. | Restart one failure domain at a time. Give the servers more cores, or pause some nodes until it is over. |
 | 2701 | Calls wait 6 s while a node's round trip grows by 50 ms a second. | Stop or drain that server. |
 | 2314 | A write that waits for a snapshot's old bytes stops its node's others, if a connection has ended under it. | None. |
+| 3203 | On a crowded host, a leader behind a blinking link may still put sound servers out. | Stop that coordinator. |
 | 4401 | From 200 ms away, `snapshot create` fails beside a frequent replica of the same volume. | Run the command nearer to the servers. |
 
 ## Smaller promises
