@@ -10,6 +10,7 @@ use onecopy_cluster::{
 };
 use onecopy_inspect::{count, name_some, volumes_aside};
 use onecopy_os::durable;
+use onecopy_wire::inspect::Task;
 use onecopy_wire::map::{ClusterMap, ServerInfo, ShardEntry, Standing};
 use onecopy_wire::{ServerId, ShardId};
 use serde_json::json;
@@ -275,7 +276,7 @@ fn await_release(
             let Some(shards) = name_some("shard", &kept) else {
                 return Ok(need_of_copies_aside(file, &map, ids));
             };
-            let damage = onecopy_inspect::status(file).damage;
+            let onecopy_inspect::Status { damage, background, .. } = onecopy_inspect::status(file);
             if damage.lost_blocks > 0 && kept.iter().any(|it| damage.shards.contains(it)) {
                 return Ok(Some(format!(
                     "what is left there of {shards} may be needed for lost blocks; \
@@ -295,8 +296,10 @@ fn await_release(
                      see `onecopy status`"
                 )));
             }
-            let is_working = suspects.is_some()
-                || damage.damaged_copies == 0 && damage.rereading.iter().any(|id| holds(&id));
+            let checks = background.iter().filter(|it| it.task == Task::Check.name());
+            let mut readers = damage.rereading.iter().chain(checks.flat_map(|it| &it.servers));
+            let is_working =
+                suspects.is_some() || damage.damaged_copies == 0 && readers.any(|id| holds(&id));
             let left = (kept.len(), damage.damaged_copies);
             if is_working || least_left.is_none_or(|least| left < least) {
                 (least_left, progressed) = (Some(left), Instant::now());

@@ -370,6 +370,8 @@ pub enum Guard {
     SuspectDiskFreesNoCopy,
     /// 44: nor while such a holder is out, and a drained one not while the shard has one copy.
     AbsentHolderFreesNoCopy,
+    /// 44: a mirror that was out reads the whole shard before a former holder frees it.
+    ReturnedMirrorReadsFirst,
     /// 48: a write that a power cut tore does not count against its disk.
     TornWriteIsNoWear,
     /// 42: a repair never overwrites a later write.

@@ -110,6 +110,35 @@ fn it_keeps_it_when_that_holder_is_put_out_or_a_sound_one_is_after_a_drain() {
     }
 }
 
+/// The holder is back in the middle of the lone pass, or once the map has the shard as checked.
+fn miss_the_check(holder: usize, is_checked: bool) -> Verdict {
+    let (out, other) = (Host::Server(holder), 2 - holder);
+    let mut config = config_with_spare();
+    config.server.resync_blocks_per_s = 20;
+    let mut sim = filled(config)?;
+    sim.inject(&[Drain(1)])?;
+    sim.run_to(|sim| sim.map().shards[0].home[1] == ServerId(2))?;
+    sim.inject(&[Isolate(out)])?;
+    sim.run_to(|sim| sim.in_sync() == [Host::Server(other)])?;
+    let read = sim.counters(other).scrubbed;
+    sim.run_to(|sim| sim.counters(other).scrubbed >= read + BLOCKS / 2)?;
+    sim.run_to(|sim| sim.map().shards[0].former.is_checked == is_checked)?;
+    let passed = blocks().min_by_key(|addr| addr.region()).unwrap();
+    sim.inject(&[Damage(holder, passed), Rejoin(out)])?;
+    sim.run_to(|sim| sim.map().shards[0].former.is_empty())?;
+    let is_whole = sim.good_holders(passed).contains(&holder);
+    ensure(is_whole, Promise::Saved, || "a copy was freed beside a damaged one".into())?;
+    sim.finish()
+}
+
+#[test]
+fn a_holder_that_missed_the_check_reads_the_shard_before_a_drain_frees_it() {
+    for (holder, is_checked) in [(2, false), (2, true), (0, true)] {
+        let scenario = || miss_the_check(holder, is_checked);
+        needs(Guard::ReturnedMirrorReadsFirst, Promise::Saved, scenario);
+    }
+}
+
 #[test]
 fn clearing_a_disk_frees_no_copy_before_it_has_been_read() {
     needs(Guard::SuspectDiskFreesNoCopy, Promise::Progress, || {

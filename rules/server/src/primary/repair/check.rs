@@ -30,10 +30,12 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 const REPORT_GAP: Duration = Duration::from_millis(200);
 
 struct Pass {
-    /// Every block before this has been read on both disks.
+    /// Every block before this has been read.
     done: Cursor,
     /// It reads the confirmed blocks too.
     is_full: bool,
+    /// It is full, and the mirror has been in sync since it began.
+    covers_mirror: bool,
     batch: Option<Batch>,
 }
 
@@ -55,6 +57,8 @@ pub(in crate::primary) struct Check {
     batches: u32,
     /// When the pass for the former holders ended.
     finished: Option<Time>,
+    /// A pass has covered the mirror since it joined. The map's `is_checked` does not say that.
+    is_mirror_read: bool,
     /// A pass has ended while there was a mirror.
     has_compared: bool,
     next_pass: Time,
@@ -71,7 +75,7 @@ impl Check {
 
     pub fn on_entry(&mut self, entry: &ShardEntry, last_write: Version) {
         if std::mem::replace(&mut self.former, entry.former).servers != entry.former.servers {
-            (self.pass, self.finished) = (None, None);
+            (self.pass, self.finished, self.is_mirror_read) = (None, None, false);
         }
         (self.after, self.mirrored, self.next_pass) = (last_write, None, Time::ZERO);
         self.repeat_batch();
@@ -86,12 +90,26 @@ impl Check {
         self.former.awaits_check() && self.finished.is_none()
     }
 
+    /// Whether the former holders wait for the mirror to read the shard, if there is one.
+    fn awaits_mirror(&self) -> bool {
+        !self.former.is_empty()
+            && !self.is_mirror_read
+            && Guard::HoldersReadFirst.holds()
+            && Guard::ReturnedMirrorReadsFirst.holds()
+    }
+
+    fn forget_mirror(&mut self) {
+        self.is_mirror_read = false;
+        self.pass.iter_mut().for_each(|pass| pass.covers_mirror = false);
+    }
+
     fn finish_batch(&mut self, now: Time, end: Option<Cursor>, has_mirror: bool) {
         let Some(pass) = &mut self.pass else { return };
         if let Some(end) = end {
             (pass.done, pass.batch) = (end, None);
             return;
         }
+        self.is_mirror_read |= pass.covers_mirror;
         if self.is_awaited() {
             self.finished = Some(now);
         }
@@ -108,6 +126,9 @@ impl Primary {
 
     /// Call it at each tick. It begins a pass if one is due.
     pub fn regions_to_check(&mut self, cx: &Cx<'_>) -> usize {
+        if self.log.is_alone() || self.log.has_newcomer() {
+            self.check.forget_mirror();
+        }
         let has_mirror = self.log.has_mirror(cx);
         if self.may_check(cx, has_mirror) {
             self.begin_pass(cx, has_mirror);
@@ -145,6 +166,10 @@ impl Primary {
     /// A block of a batch has been read on both disks, or cannot be.
     pub(in crate::primary) fn note_checked(&mut self, cx: &mut Cx<'_>, number: Option<u32>) {
         let is_current = number == Some(self.check.batches);
+        if is_current && !self.may_check(cx, self.log.has_mirror(cx)) {
+            // The mirror may not have been asked.
+            return self.check.repeat_batch();
+        }
         let pass = self.check.pass.as_mut().filter(|_| is_current);
         let Some(batch) = pass.and_then(|pass| pass.batch.as_mut()) else { return };
         batch.unanswered -= 1;
@@ -160,7 +185,9 @@ impl Primary {
         let Check { former, finished, mirrored, next_report, .. } = self.check;
         // A new revision would end a resync or a hand-over.
         let is_calm = !self.log.has_newcomer() && self.hand_over.is_idle();
-        if former.is_empty() || self.check.is_awaited() || !is_calm || cx.now < next_report {
+        let is_unread =
+            self.check.is_awaited() || !self.log.is_alone() && self.check.awaits_mirror();
+        if former.is_empty() || is_unread || !is_calm || cx.now < next_report {
             return None;
         }
         let own = cx.disk.damage(self.shard);
@@ -208,9 +235,13 @@ impl Primary {
         let has_own = may_compare && cx.disk.damage(self.shard).unconfirmed > 0;
         let has_mirrored = may_compare && check.mirrored.is_some_and(|it| it.unconfirmed > 0);
         // The mirror's unconfirmed blocks are mostly the primary's, so a pass over those comes first.
-        let is_full = check.is_awaited() || has_mirrored && (!has_own || check.has_compared);
+        let is_full = check.is_awaited()
+            || has_mirror && check.awaits_mirror()
+            || has_mirrored && (!has_own || check.has_compared);
         if is_full || has_own {
-            check.pass = Some(Pass { done: Cursor::default(), is_full, batch: None });
+            let covers_mirror = is_full && has_mirror;
+            check.pass =
+                Some(Pass { done: Cursor::default(), is_full, covers_mirror, batch: None });
         }
     }
 }
