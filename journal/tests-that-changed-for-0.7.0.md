@@ -166,3 +166,26 @@ Readers who wrote none of these judged them from the diffs. The fixes of 2203, 2
 
 The scripts of most of these bugs are in `slow.txt`, as their margins are small, and CI has their simulated or counting tests. Three went there after a loop on crowded cores:
 2306 had failovers in 1 run of 6, and 4400's set-up missed its race once, which 4046 shares. Those two have no test in CI.
+
+## The simulator's tests beside 4000 and 4300
+
+A reader who wrote none of the five changes judged them, and ran them.
+
+**`a_disk_with_long_waits…` was wrong, and its first replacement was weaker.** It held one random run to 5 s. The fix of 4000 did not slow the product. These are 118 seeds of one build, in simulated seconds:
+
+| | `ResetNeedsAnswer` | mean | deviation | slowest | runs of 5 s or more |
+|---|---|---|---|---|---|
+| reread | on | 2.66 | 0.80 | 4.45 | 0 |
+| reread | off | 2.75 | 0.94 | 5.13 | 2 |
+| refill | on | 3.40 | 0.86 | 5.55 | 4 |
+| refill | off | 3.55 | 0.86 | 5.63 | 5 |
+
+So about one seed in 20 failed it either way. The mean of six under 4.5 s catches a general slowdown sooner, but let one run take over 10 s, which is the pace of the floor.
+The reader added that five runs of the six keep the old 5 s, and that none takes 6.5 s. One run may thus still be slower than the old limit. Nobody else has read that addition.
+
+| change | verdict |
+|---|---|
+| `a_newcomer_joins_with_every_write…` | As strict with the guard on: the same 30 timings. Without it, some timing must still lose a write, though no longer the first that fails. |
+| `a_resync_that_cannot_read_a_block_spares…` | As strict with the guard on: the same condition in the same 30 s. Without it, a write that never reaches both disks now counts as the loss, which shows a little less than a failed read did. |
+| `only_one_process_of_a_server_proposes` | Stricter. Both loads pass with all guards, and the reads now also pass without `ResetNeedsAnswer`. |
+| `a_former_holder_keeps_the_copies_that_alone…` | Stricter. It passes with all guards and without `AbsentHolderFreesNoCopy`, and loses a block without both. |

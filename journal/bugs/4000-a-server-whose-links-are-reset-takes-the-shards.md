@@ -22,7 +22,7 @@ With `drop` in place of `reject` the longest call is 0.7 s.
 
 **Cost.** A killed server's failover takes one more round trip to a neighbour. If all of a lane's other partners and nodes end at the same moment, it takes a verdict, which is 3 s with no node.
 
-**What is left.** A lane that had no node and no other partner has nobody to ask, and still trusts a reset. So it is in an idle cluster of two servers.
+**What is left.** A lane that had no node and no other partner has nobody to ask, and still trusts a reset. So it is in an idle cluster of two servers. A node behind the same firewall vouches for it too: see [4380](4380-a-node-on-the-cut-off-host-vouches-for-its-resets.md).
 
 **Tests that changed.** The extra probes shift the simulator's dice. Two scenarios, run without their guards, then broke in another way first, and now accept that. The clone in `only_one_process_of_a_server_proposes` is now stopped by this guard too.
-`a_disk_with_long_waits_and_room_to_spare_is_reread_and_copied_at_depth` held one random run to 5 s, which 2 seeds of 61 miss. It now holds the mean of six to 4.5 s.
+`a_disk_with_long_waits_and_room_to_spare_is_reread_and_copied_at_depth` held one random run to 5 s, which 2 seeds of 61 miss. It now takes six seeds: see [the verdicts](../tests-that-changed-for-0.7.0.md#the-simulators-tests-beside-4000-and-4300).

@@ -1,5 +1,7 @@
 //! Background work takes what is idle, keeps a floor, and says how far it has come.
 
+use std::time::Duration;
+
 use onecopy_protocol::guard::Guard;
 use onecopy_sim::Fault::*;
 use onecopy_sim::{Config, Load, Promise, Sim, Verdict, ensure, ms};
@@ -75,25 +77,28 @@ fn asking_for_lost_blocks_holds_up_no_resync() -> Verdict {
 }
 
 /// At the floor, each of these would take over 10 s. The window follows the disk's random waits, so
-/// a single run may take half as long again as the mean.
+/// about one run in 25 takes over 5 s.
 #[test]
 fn a_disk_with_long_waits_and_room_to_spare_is_reread_and_copied_at_depth() -> Verdict {
     const TIMINGS: u32 = 6;
-    let mut totals = [ms(0); 2];
+    let mut times = [Vec::new(), Vec::new()];
     for seed in 0..TIMINGS.into() {
         let (mut sim, _) = filled(Config { seed, read_delay: ms(10), ..config() }, 2000)?;
-        for (loss, total) in [Crash(S1), EmptyDisk(1)].into_iter().zip(&mut totals) {
+        for (loss, took) in [Crash(S1), EmptyDisk(1)].into_iter().zip(&mut times) {
             sim.inject(&[loss])?;
             sim.run_to(|sim| sim.in_sync() == [S0])?;
             sim.inject(&[Start(S1)])?;
             let began = sim.now();
             sim.run_to(|sim| sim.is_healthy() && !sim.status(1).unwrap().is_rereading)?;
-            *total += sim.now() - began;
+            took.push(sim.now() - began);
         }
         sim.finish()?;
     }
-    let means = totals.map(|it| it / TIMINGS);
-    assert!(means.iter().all(|&it| it < ms(4500)), "{means:?}");
+    for took in times {
+        let mean = took.iter().sum::<Duration>() / TIMINGS;
+        let over = |limit| took.iter().filter(|&&it| it >= ms(limit)).count();
+        assert!(mean < ms(4500) && over(5000) <= 1 && over(6500) == 0, "{took:?}");
+    }
     Ok(())
 }
 
