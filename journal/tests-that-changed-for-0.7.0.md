@@ -171,14 +171,14 @@ The scripts of most of these bugs are in `slow.txt`, as their margins are small,
 
 A reader who wrote none of the five changes judged them, and ran them.
 
-**`a_disk_with_long_waits…` was wrong, and its first replacement was weaker.** It held one random run to 5 s. The fix of 4000 did not slow the product. These are 118 seeds of one build, in simulated seconds:
+**`a_disk_with_long_waits…` was wrong, and its first replacement was weaker.** It held one random run to 5 s. The fix of 4000 did not slow the product. These are 200 seeds of one build, in simulated seconds:
 
 | | `ResetNeedsAnswer` | mean | deviation | slowest | runs of 5 s or more |
 |---|---|---|---|---|---|
-| reread | on | 2.66 | 0.80 | 4.45 | 0 |
-| reread | off | 2.75 | 0.94 | 5.13 | 2 |
-| refill | on | 3.40 | 0.86 | 5.55 | 4 |
-| refill | off | 3.55 | 0.86 | 5.63 | 5 |
+| reread | on | 2.70 | 0.89 | 5.20 | 1 |
+| reread | off | 2.67 | 0.90 | 5.17 | 3 |
+| refill | on | 3.45 | 0.86 | 5.83 | 8 |
+| refill | off | 3.54 | 0.88 | 6.03 | 12 |
 
 So about one seed in 20 failed it either way. The mean of six under 4.5 s catches a general slowdown sooner, but let one run take over 10 s, which is the pace of the floor.
 The reader added that five runs of the six keep the old 5 s, and that none takes 6.5 s. One run may thus still be slower than the old limit. Nobody else has read that addition.

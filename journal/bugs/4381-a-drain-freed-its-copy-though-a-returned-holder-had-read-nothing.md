@@ -1,6 +1,6 @@
 # 4381: a drain freed its copy though a holder that had been out had read nothing
 
-**Found by** an independent review of the fix of [4300](4300-a-drain-freed-its-copies-when-a-holder-was-out.md). 0.6.0 has it too.
+**Found by** an independent review of the fix of [4300](4300-a-drain-freed-its-copies-when-a-holder-was-out.md). That fix did not cause it.
 
 **How it showed.** A server was drained, and the new holder's disk spoiled a block that it had just got. That holder was stopped during the check, and was back 12 s later. The drained server freed the shard 20 ms after that, and `drain --wait` succeeded. When the other holder died, the block was lost.
 
