@@ -60,6 +60,7 @@ No answer is wrong.
 | 2701 | Calls wait 6 s while a node's round trip grows by 50 ms a second. | Stop or drain that server. |
 | 2314 | A write that waits for a snapshot's old bytes stops its node's others, if a connection has ended under it. | None. |
 | 3203 | On a crowded host, a leader behind a blinking link may still put sound servers out. | Stop that coordinator. |
+| 4380 | If a firewall resets a server's links and a node runs on its host, it takes shards alone, and other hosts' calls fail. | Remove the rule, or stop that server. |
 | 4401 | From 200 ms away, `snapshot create` fails beside a frequent replica of the same volume. | Run the command nearer to the servers. |
 
 ## Smaller promises
