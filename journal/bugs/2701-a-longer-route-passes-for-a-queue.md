@@ -36,5 +36,7 @@ We did not build the comparison before and after a cut. By reasoning, a node's c
 
 So a shared link that is overloaded until calls wait a second now has a queue of up to about 260 ms, and not 160. Nothing changes while calls wait less, unless the window is at its least.
 
+[4422](4422-jitter-fails-every-trial.md) came of this fix. Its own fix put the 2 s back, and changed these figures.
+
 **Left.** While a round trip grows by 50 ms a second, each trial fails. Up to 300 ms, a call then waits 6.4 s, and at 20 ms a second 4.8 s.
 `nor_do_they_while_it_grows_by_50_ms_a_second` is expected to fail. By the code, a second rise of over 170 ms is also not accepted until the line has emptied or the window has opened fully.

@@ -18,7 +18,7 @@ const PER_DOUBLING: Duration = Duration::from_millis(10);
 /// The most that it bears, and the longest delay that it tries to grow through.
 const LONGEST_QUEUE: Duration = Duration::from_millis(170);
 /// Longer round trips that last for this time, with the least window, are the route's and no queue's.
-const NEW_ROUTE: Duration = Duration::from_secs(1);
+const NEW_ROUTE: Duration = Duration::from_secs(2);
 /// A shorter delay is tried once it has lasted this long, and makes a new call wait as long.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A trial is passed once so many resizes have left the round trip as it was.
@@ -32,10 +32,14 @@ pub(super) struct Window {
     /// A delay that counts as the route's, as it did not grow with the window. A line alone would
     /// come to bear it with a window of a few blocks. It may yet be others' queue, so it is bounded.
     tolerated: Duration,
+    /// How far the round trips had varied above that, before the window grew.
+    jitter: Duration,
     /// While that is on trial: the resizes that are left. They are small, as it may be a queue.
     trial_steps: u8,
-    /// The last round trip.
-    last: Duration,
+    /// When the last renewal was asked for, and how long after the one before.
+    asked: (Time, Duration),
+    /// The last round trips, the newest first.
+    recent: [Duration; LEAST_RUN as usize],
     resized: Time,
     /// The round trips since the window last met no queue.
     delayed: Spell,
@@ -65,8 +69,10 @@ impl Default for Window {
             size: FIRST_SIZE,
             quickest: Duration::MAX,
             tolerated: Duration::ZERO,
+            jitter: Duration::ZERO,
             trial_steps: 0,
-            last: Duration::ZERO,
+            asked: Default::default(),
+            recent: Default::default(),
             resized: Time::ZERO,
             delayed: Spell::default(),
             slow: Spell::default(),
@@ -98,8 +104,11 @@ impl Window {
         let borne = (QUEUE_TIME + PER_DOUBLING.mul_f32(rounds.log2())).min(LONGEST_QUEUE);
         self.has_rebased &= waiting > 0 && self.size < MOST_SIZE;
         self.note_round_trip(took);
+        self.asked = (asked, asked - self.asked.0);
+        self.recent.rotate_right(1);
+        self.recent[0] = took;
         // One late answer may be a pause.
-        let lasting = took.min(std::mem::replace(&mut self.last, took)).max(self.quickest);
+        let lasting = took.min(self.recent[1]).max(self.quickest);
         self.follow_route(took, lasting, now);
         self.judge_trial(took, lasting, asked);
         self.begin_trial(took, lasting, took.mul_f32(rounds), now);
@@ -116,7 +125,7 @@ impl Window {
 
     /// The round trip that counts as free of a queue.
     fn route(&self) -> Duration {
-        self.quickest + self.tolerated
+        self.quickest + self.tolerated + self.jitter.min(self.tolerated)
     }
 
     fn follow_route(&mut self, took: Duration, lasting: Duration, now: Time) {
@@ -128,13 +137,31 @@ impl Window {
 
     /// `wait` is what a new call would take.
     fn begin_trial(&mut self, took: Duration, lasting: Duration, wait: Duration, now: Time) {
+        let mut recent = self.recent;
+        recent.sort_unstable();
+        let [least, .., most] = recent;
+        let jitter = self.wobble().min(most - least);
+        let least = least.max(lasting.saturating_sub(jitter));
         if self.delayed.note(took >= self.route() + QUEUE_TIME / 2, now) >= LONG_WAIT
-            && lasting < self.quickest + LONGEST_QUEUE
+            && least < self.quickest + LONGEST_QUEUE
             && (wait >= LONG_WAIT || self.size <= LEAST_SIZE)
         {
-            (self.tolerated, self.trial_steps) = (lasting - self.quickest, TRIAL_STEPS);
+            (self.tolerated, self.jitter) = (least.saturating_sub(self.quickest), jitter);
+            self.trial_steps = TRIAL_STEPS;
             self.delayed = Spell::default();
         }
+    }
+
+    /// How far the recent round trips went against their trend. A queue that fills or drains has none.
+    fn wobble(&self) -> Duration {
+        // Between rarer renewals, other nodes have time to move it both ways.
+        if self.asked.1 > LONG_WAIT / 2 {
+            return Duration::ZERO;
+        }
+        let moves = |from: usize| {
+            self.recent.windows(2).map(move |it| it[from].saturating_sub(it[1 - from]))
+        };
+        moves(0).sum::<Duration>().min(moves(1).sum())
     }
 
     fn judge_trial(&mut self, took: Duration, lasting: Duration, asked: Time) {

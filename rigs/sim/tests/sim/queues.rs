@@ -163,6 +163,16 @@ fn calls_do_not_pile_up_when_the_route_grows_suddenly_or_by_degrees() -> Verdict
     Ok(())
 }
 
+#[test]
+fn nor_do_they_on_a_longer_route_that_varies() -> Verdict {
+    for (least, most) in [(80, 140), (140, 200), (150, 180)] {
+        let draw = |it: u64| least + checksum(&it.to_le_bytes()).0 % (most - least + 1);
+        let longest = longest_wait_through((0..150).map(|it| (draw(it), ms(100))))?;
+        assert!(longest < ms(5000), "{longest:?} with {least} to {most} ms");
+    }
+    Ok(())
+}
+
 /// A known issue: while it grows that fast, each trial of a larger window seems to make a queue.
 #[test]
 #[should_panic(expected = "a call waited")]
