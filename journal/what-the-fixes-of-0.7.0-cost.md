@@ -69,3 +69,23 @@ Every median is inside the older range. But the host disturbed the first pair, w
 Of the two quiet pairs, the newer commit won one and lost one. No request failed in any run of the three comparisons.
 
 0306036e's field in each `Append` has since become [a rare message](bugs/4001-a-mirror-kept-a-leases-writes.md), which was not timed. Nor was the look-up that [4082](bugs/README.md) added to each request.
+
+## The fixes at the limits and of grey faults
+
+These were timed together, and not apart: the index of scattered blocks, the bound on a mirror's unsynced blocks, the node's window and receipts, and the notes' ways.
+The third load is `goal flat-out --ram 26MiB --workload write-heavy`. These runs did not keep the count of wrong answers.
+
+| | 6594ada8 | aa1ab435 |
+|---|---|---|
+| `peak`, thousand reads a second | 424, 482, 472 | 465, 482, 420 |
+| `peak`, a hit's p50 | 5067, 432, 707 | 1240, 507, 2224 |
+| `peak`, a hit's p99 | 413663, 4903, 27673 | 37847, 5423, 590873 |
+| `peak`, CPU for a read | 92.6, 64.5, 70.9 | 76.2, 67.0, 90.9 |
+| `write-heavy`, all reads' mean | 250, 165, 184 | 209, 195, 237 |
+| `write-heavy`, a write's p50 | 2515, 2020, 2161 | 2281, 2208, 2527 |
+| `write-heavy`, CPU for a read | 261, 218, 235 | 242, 238, 259 |
+| flat out, thousand reads a second | 173, 245, 243 | 243, 215, 189 |
+| the same, with 16 times the requests in flight | 217, 286, 262 | 313, 278, 327 |
+
+Every newer median is inside the older range, but the last row's, which is above it. The ranges are wide, though, and most medians are on the worse side: by 3 to 14% under `write-heavy` and flat out.
+So a cost of a tenth is not ruled out.
