@@ -165,7 +165,7 @@ Readers who wrote none of these judged them from the diffs. The fixes of 2203, 2
 | `one_node_that_finds_no_way…` closes the relay's gate, and not the server's | As strict on what it is for, and it now asserts the complaint. Its old form demanded 2202 | |
 
 The scripts of most of these bugs are in `slow.txt`, as their margins are small, and CI has their simulated or counting tests. Three went there after a loop on crowded cores:
-2306 had failovers in 1 run of 6, and 4400's set-up missed its race once, which 4046 shares. Those two have no test in CI.
+2306 had failovers in 2 runs of 20, and 4400's set-up missed its race in 1, which 4046 shares. Those two have no test in CI.
 
 ## The simulator's tests beside 4000 and 4300
 
@@ -189,3 +189,6 @@ The reader added that five runs of the six keep the old 5 s, and that none takes
 | `a_resync_that_cannot_read_a_block_spares…` | As strict with the guard on: the same condition in the same 30 s. Without it, a write that never reaches both disks now counts as the loss, which shows a little less than a failed read did. |
 | `only_one_process_of_a_server_proposes` | Stricter. Both loads pass with all guards, and the reads now also pass without `ResetNeedsAnswer`. |
 | `a_former_holder_keeps_the_copies_that_alone…` | Stricter. It passes with all guards and without `AbsentHolderFreesNoCopy`, and loses a block without both. |
+
+815's script held an order back by keeping the followers from dialling the leader. Since 2201's fix the leader then hands over, and the order rightly passes while the server is still frozen, so the set-up failed in a full run.
+It now also keeps the leader from dialling them. The cut and the verdict are the same.

@@ -46,7 +46,8 @@ if not wait_for(lambda: not wait_for(is_awake, 0.3, gap=0.01), 20, gap=0.01):
     sys.exit("set-up failed: the command never paused between two rounds of questions")
 if not IS_CONTROL:
     direct = f"meta skgid {OPERATOR} tcp dport {port} drop"
-    tunnels = f"meta skgid {COORDINATORS} tcp dport {port} tcp flags syn counter drop"
+    # A leader that nobody can dial hands over, unless it can dial nobody either.
+    tunnels = f"meta skgid {COORDINATORS} tcp dport 7300-7302 tcp flags syn counter drop"
     sh("nft", f"table ip cut {{ chain output {{ type filter hook output priority 0; {direct}; {tunnels}; }}; }}")
     time.sleep(3)
 cluster.processes["server-1"].send_signal(signal.SIGSTOP)
