@@ -68,5 +68,5 @@ Two had a race in their set-up, which is mended: 4024 missed the backend that it
 | run | result |
 |---|---|
 | All of CI at aa1ab435, on a sound host, beside a search of seeds and loops of scripts | 32 minutes. One test of 3,548 failed: the fix of 2201 had outdated 815's set-up. |
-| 154 of the tests with cores of their own, while real-time threads took 35% of each core in bursts of up to 120 ms | One failed, and showed [4443](bugs/4443-a-stalled-connection-holds-an-idle-gateways-call.md). The two that had failed on the slow host passed. |
+| 154 of the tests with cores of their own, while real-time threads took 35% of each core in bursts of up to 120 ms | One failed, and showed [4443](bugs/4443-a-stalled-connection-holds-calls.md). The two that had failed on the slow host passed. |
 | 40 new or changed lines of scripts, 20 times each, three to a set of three cores | 3 of 800 failed, all in scripts that then went to `slow.txt`. |

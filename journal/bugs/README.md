@@ -96,7 +96,7 @@ No answer is wrong.
 - **By reading,** an idle cluster of two servers still trusts a reset link (4000), and two wiped sectors of a canary still pass for a backup (3507). A long rollback or round fails at its end if all coordinators are replaced meanwhile. A heartbeat outgrows its frame past about 7,000 unsettled shards on one link.
 - **By reading,** a clone's credential can tell whether an ancestor has any block in a shard (2809). Dozens of SQLite processes that hold locks still saturate block 0 (4021).
 - **Beside a half-dead coordinator,** one whose host has rebooted still needs that third, and `status` does not warn of a follower that drops large packets (3201).
-- **4443.** If some of a server's connections stall one way, a mostly idle gateway's call [can wait for as long as that lasts](4443-a-stalled-connection-holds-an-idle-gateways-call.md). One of `chaos`'s tests shows it now and then.
+- **4443.** If some of a server's connections stall one way, calls [can wait for as long as that lasts](4443-a-stalled-connection-holds-calls.md). One of `chaos`'s tests shows it now and then.
 - **In the simulator,** [three seeds of 100,000](4440-three-seeds-of-100000.md) fail a call or hold it for 5 s.
 - **From 350 ms away,** `snapshot create` still fails, and blames a primary (2407).
 - **897.** A write once took 7.5 s beside damage. Five later runs had no call of over 2.1 s.
